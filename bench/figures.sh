@@ -1,9 +1,9 @@
 #!/bin/sh
-# Repeats the rows of docs/performance.md, one drill at a time, and prints a line of figures for each. Needs jq and xz.
+# Plays drills one at a time, on three seeds, and prints a line of figures for each. Needs jq and xz.
 # Usage, from the repository's root: bench/figures.sh [CASE...]
 #
 # A case is the name of a scenario in bench/scenarios, the path of a scenario file, "synthea" or "charts". With none,
-# it runs the drills of the table of targets, which takes about an hour on 8 cores. These may be set:
+# it runs Ridgeback and twelve of its variants, which takes many hours. These may be set:
 #
 #   SEEDS     the seeds to run each case on
 #   LIFEBOAT  a binary to measure in place of this tree's
@@ -30,7 +30,8 @@ def n: if . == null then "-" elif . >= 100 then round else (. * 100 | round) / 1
 [.state, "day", (.routine_air_share, .safe_p99_ms | n)]
 + [select(.copied_p99_ms) | "outage", (.lost_for_good, .copied_p99_ms, .seen_p99_ms, .outage_air_share | n)]
 + [select(.chart_reads) | "chart", (.chart_read_p99_ms | n), .chart_reads]
-+ [.rebuilds[]? | "s", (.settled_s, .rebuild_s, .charts_in_use_s, .essentials_s, .all_phones_s, .backlog_safe_s, .term_open_s, .floor_s | n),
++ [.rebuilds[]? | "staff", (.care_ready_s, .care_back_s, .board_s, .spread_s, .rebuild_seen_p99_ms, .protected_p99_ms | n),
+   "s", (.settled_s, .rebuild_s, .charts_in_use_s, .essentials_s, .all_phones_s, .backlog_safe_s, .term_open_s, .floor_s | n),
    "air", (.air_bytes / 1e6, .air_over_reference, .fetched_bytes / 1e6 | n), "p99", (.write_p99_ms, .all_stamped_p99_ms, .all_safe_p99_ms | n),
    "use", (.air | (.up_small, .up_large, .down_small, .down_large, .up_slow, .down_slow | .airtime_s), .idle_s | n),
    "srv", (.server_cpu_s, .server_peak_mib | n), "n", .events]
@@ -42,6 +43,7 @@ drill() {
 	shift 3
 	timeout -k 20 "$LIMIT_S" "$binary" drill --json --seed "$seed" --site "${SITES:-$work/sites}" "$@" \
 		>"$OUT/$run.json" 2>"$OUT/$run.log" || verdict=FAIL failed=1
+	[ "$verdict" = FAIL ] || ! grep -q '^PASS, BUT' "$OUT/$run.log" || verdict=MISSED
 	echo "$run $verdict $(jq -r "$figures" "$OUT/$run.json")"
 }
 
@@ -61,6 +63,7 @@ charts() {
 cat >&2 <<'KEY'
 day: share of airtime, ms to safe at p99.  chart: ms at p99, reads.
 outage: writes lost for good, ms to copied and to seen at p99, share of airtime.
+staff: seconds to care ready, care back, the board and spreading; ms to seen, and to copied or safe, at p99.
 s: settled, rebuild, charts in use, essentials, all phones, backlog safe, term open, floor.  air: MB, over the reference size, MB fetched.
 p99: ms to stamp a write with no backlog, to stamp any write, and for any to be safe.
 use: seconds of airtime in small and large turns up, the same down, slow phones' up and down, and idle.

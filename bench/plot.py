@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws the first rebuild in a drill's report as an SVG.
 
-Usage: bench/plot.py < report.json > docs/rebuild.svg
+Usage: bench/plot.py < report.json > rebuild.svg
 """
 
 import json

@@ -30,6 +30,8 @@
 //     patient.
 //   - A list of patients: Its server is destroyed in mid-import, three times, on a small site of its own. Running it again
 //     must bring in each row once, and leave no gap.
+//   - A long past: On another small site, a blank server fetches it over slow links. Its board and its stock must come early,
+//     with a quiet patient's allergy, the outage's newcomer, and nobody who has left.
 //   - The kit: Lost, so that the phones' records must be imported into a new site.
 //   - The doors: Another site's server, phone and kit; missing, wrong, revoked and read-only tokens; a used invitation.
 //   - The roles: On a small site of its own, the lead passes among a server, a spare, a standby and a mirror, by death,
@@ -46,6 +48,15 @@
 //   - A reader and a holder: They are an author's only company, and then the holder alone meets a blank server.
 //   - Apps: Three native ones share a chart. One is cut off and frozen, both hubs are killed, and one is restored from a backup.
 //
+// Then the apps' server is destroyed, and a blank one starts while they are timed.
+//
+// A third site has 24 phones in six wards, with a hub in each. With a server and then with none, staff work, two sync periods
+// pass, and every phone is killed. Copies of the phones that a raid would spare then meet a blank server: each ward alone,
+// each of two shifts, and a random third, all without the hubs.
+//
+// A fourth is like it. One phone takes pictures of up to the largest size, and writes a record behind them. Blank servers then
+// meet a random fifth of the phones, and two that are too few for any picture.
+//
 // At the end each site rests, its server is destroyed once more, and a blank one must reach the same fingerprint.
 //
 // # What the judge demands
@@ -61,10 +72,11 @@
 //     earlier stamp, and is at its first wherever that has survived. Every history is in position order, and in each phone's
 //     own order. An event follows those that it names, and all that was on its phone's disk at the last crash.
 //   - Promise 4. Nothing hidden: A history or chart that is `whole` has every write that was local 250 ms before its `as_of`;
-//     an exception for a phone excuses only that phone's unsafe writes, and one with a count only so many. One whose wording
+//     an exception for a phone excuses only that phone's unsafe writes, and one with a count only those that the server then
+//     names, by id or position. If the exceptions have changed by then, the count alone decides. One whose wording
 //     is not in judge/except.go fails the run. A row of the board that says `whole` has as many
 //     records. A position below one that is shown is shown too, or is listed as missing and rightly described. Plain reads of
-//     an incomplete history fail, but for charts that say they are early. Absent phones stay named, even one that has only
+//     an incomplete history fail, but for charts and lists that say they are early. Absent phones stay named, even one that has only
 //     just joined, or that waits for its upgrade.
 //   - Promise 5. Care never waits: Writes are taken with no server, and stamped by a rebuilding one. A sound write is never
 //     refused, and a bad one blocks nothing. With nothing wrong, and during first syncs, 99 of 100 writes are safe within a
@@ -79,6 +91,8 @@
 //     none, and a reader or a holder takes no write.
 //   - Promise 8. Enough phones: Three times the server dies under load, and only `phones_needed` phones, drawn afresh, meet
 //     its replacement. They bring back all that it had two syncs before.
+//   - Promise 9. Proved the same: Each site's last rebuild matches a checkpoint of the server before it, or lists that as an
+//     exception because some of what it covers is written off or void.
 //   - Promise 10. A lost phone tells little: Those phones' folders, read one by one, do not give the old pages. A holder's gives
 //     no record.
 //   - Promise 11. Copied with no server: With no server, every phone's write becomes `copied`. Two phones are then destroyed
@@ -87,6 +101,12 @@
 //   - Promise 12. Seen with no server: With nothing else wrong, an app shows a colleague's record within 2 s, and once. It
 //     calls no dose plainly due while it lacks a record of that chart that is over 25 s old, or a phone of the ward has been
 //     gone that long. It names that phone, and calls the dose due again once all are heard.
+//   - Promise 13. A returning server takes nothing away: From a blank server's start until 30 s after it is whole, 99 of 100
+//     writes are copied or safe within 2 s, and as many of colleagues' records are on an app's screen within 3 s.
+//   - Promise 14. A raid loses minutes: Each rebuild from the phones that a raid spares has every copied or safe write, in
+//     its author's order.
+//   - Promise 15. Pictures cost records nothing: A record is stamped no later than the picture before it. A fifth of the
+//     phones return every safe picture. With pictures missing the records are whole, and no read is refused.
 //
 // It does not see the browser app, the times on stamps, forgeries inside the protocol, phones with a scope, or a site of more
 // than two dozen phones. Its time limits are under promises 5 and 12. Before it times anything it waits up to a minute for

@@ -36,6 +36,8 @@ func localCommand(flags *flag.FlagSet) action {
 		leftOut := func(act story.Act) bool { return !wanted.MatchString(act.Name) || unwanted.MatchString(act.Name) }
 		stories := []story.Story{
 			{Dir: "wards", Wards: story.Wards, Acts: slices.DeleteFunc(story.InWards(), leftOut)},
+			{Dir: "raided", Wards: story.RaidedWards, Acts: slices.DeleteFunc(story.Raids(), leftOut)},
+			{Dir: "pictured", Wards: story.RaidedWards, Acts: slices.DeleteFunc(story.Pictures(), leftOut)},
 			{Dir: "main", Earlier: client.Lifeboat(*earlier), Acts: slices.DeleteFunc(story.Full(*seed), leftOut)},
 		}
 		stories = slices.DeleteFunc(stories, func(t story.Story) bool { return len(t.Acts) == 0 && t.Earlier == "" })

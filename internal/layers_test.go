@@ -32,7 +32,7 @@ var layers = []layer{
 	{"storage", "storage storage/store/diskstore storage/store/memstore storage/store/cryptstore", "model", false},
 	{"host", "host", "model clock format core storage", false},
 	{"service", "service web docs", "model clock format core clinic storage host", false},
-	{"harness", "harness core/history/historytest format/run/runtest storage/store/storetest bench", "model clock format core clinic storage host service", false},
+	{"harness", "harness core/server/known/history/historytest format/run/runtest storage/store/storetest bench", "model clock format core clinic storage host service", false},
 	{"command", "cmd", "model clock format core clinic storage host service harness", false},
 	{"outside check", "check", "", false},
 }
@@ -50,11 +50,11 @@ func TestImportsRunOneWayAndDecidingCodeIsPure(t *testing.T) {
 
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for _, c := range []struct{ file, source, want string }{
-		{"internal/core/ledger/x.go", `import "lifeboat/internal/clinic"`, "core may not import clinic"},
+		{"internal/core/server/known/ledger/x.go", `import "lifeboat/internal/clinic"`, "core may not import clinic"},
 		{"internal/core/server/x.go", `import "lifeboat/internal/storage/store/diskstore"`, "core may not import storage"},
 		{"check/judge/x.go", `import "lifeboat/internal/model/event"`, "outside check may not import model"},
 		{"internal/core/phone/x.go", `import "net/http"`, "uses net/http"},
-		{"internal/core/planner/x.go", `var _ = time.Now()`, "uses time.Now"},
+		{"internal/core/server/rebuild/planner/x.go", `var _ = time.Now()`, "uses time.Now"},
 		{"internal/format/run/x.go", `func f() { go f() }`, "uses a goroutine"},
 		{"internal/novel/x.go", ``, "is in no layer"},
 	} {

@@ -33,7 +33,7 @@ func TestTheMapNamesEveryPackage(t *testing.T) {
 func TestEveryFileOnTheMapExists(t *testing.T) {
 	for _, quoted := range regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllStringSubmatch(readMap(t), -1) {
 		found := false
-		for _, folder := range []string{"..", ".", "*", "*/*"} {
+		for _, folder := range []string{"..", ".", "*", "*/*", "core/*/*"} {
 			matches, _ := filepath.Glob(filepath.Join(folder, quoted[1]))
 			found = found || len(matches) > 0
 		}

@@ -38,3 +38,65 @@ We expected most failures to be reads with no wait around them, and only one was
 a sweep of them, and it was not. Looking at a value's spread was the cheapest method: it shows a near miss that a pass hides.
 
 The last cause showed late in these runs, so rarer ones may well remain.
+
+## A second failure: the shared disk
+
+CI then failed in `bedside.test.js`, on a fresh machine, and its output was lost. That file is among the first twelve, which started just after apt and the builds.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| The Dose form is drawn from a chart that is in doubt for a moment, and so lacks its shortcut | Reading the chart every 30 ms through 1,000 writes, and 800 checks | No doubt after the first second of a phone's life |
+| A setting is refused just after the server starts | 35 new sites | None was |
+| Too little processor, or a pause | About 80 runs at a load of 200 to 700, some with pauses of up to 1 s in the server, the engine or a browser's process | All passed. The dose's check mostly took 0.2 to 0.4 s of its 3. |
+| A slow disk | A probe synced a small file twice a second, and saw none over 0.5 s in its first 13 minutes | We dropped the guess, wrongly |
+
+What found it was repeating the test's steps on one phone, a new patient each time, which spares the 20 s of joining. One round in 63 failed.
+The dose's check had used its 3 s, and the form said that it had not been able to check the chart with the server. In the five seconds before that, the probe's syncs took 0.5 to 1.1 s.
+
+A phone sends nothing, and reports no answer, until its disk has synced. A server does the same. A check is two round trips, so it can wait for five syncs in a row.
+We then slowed Chromium's syncs alone:
+
+| Added to each sync | Slowest check | The test |
+| --- | --- | --- |
+| 0.3 s | 1.5 s | passed |
+| 0.6 s | ran out twice, and 2.6 s on the dose that matters | passed |
+| 1 s | ran out five times | failed at the same line |
+| 1 s, with the files in memory | | passed 3 times of 3 |
+
+We cannot know that CI failed in this way, but nothing else made the file fail. Any test that fills in a form was open to it.
+
+| Option | Why, or why not |
+| --- | --- |
+| Press again when a form says that it could not hear | It is a retry, and would hide a form that always warns. |
+| Let a check's questions and answers pass the disk | It is the better product on a phone with slow flash, which now gets a needless question. But it changes the rule that nothing is sent before it is durable, and the warning is true. It is left open. |
+| **Keep the tests' files in memory** | Chosen: `npm test` runs through `scripts/in-memory`. These tests kill processes and never cut power, so a real disk showed them nothing. |
+
+A machine with under 16 GB free in `/dev/shm`, or with `TMPDIR` set, still uses its disk.
+
+## A question with no phone to ask about
+
+About 250 runs of 56 files, many with pauses or delays, failed once: `afterfire`, with the server paused. **The fault was the console's.**
+It offered "Show what it wrote" before its first status had filled the list of revoked phones. A press in that moment asked about nobody, and was refused.
+Delaying that status by 2 s failed the test in the same way. The card is now hidden until it has a phone, and the test checks that as the screen opens.
+
+## A change of kit that signed its operator out
+
+`kit.test.js` failed once at a load of 200: "The kit is changed" never showed. The page's state was not kept, so the cause is from reading. **It is the console's,** and there are two ways to it.
+
+- A restarted server holds a request with an older sign-in until a phone has come, and then checks it again. If the change finished meanwhile, that status was refused, and the console reloaded, though it had a new sign-in by then.
+- The old server could refuse the sign-in with the new kit, and restart before the next request. The new one then ended the old kit, and with it the only sign-in that the browser had.
+
+Either way the kit was changed, but the operator lost the list of what to do next, such as replacing the phones' certificate.
+Now the step is not done until the browser has signed in, and a refused status reloads the page only if the browser is still signed out afterwards. The test forces the second order with a refused status in it, and fails without the fix.
+
+## A reload between two workers
+
+With random pauses in the server, one whole run of the suite failed in one place: in `falseapp.test.js`, the app stayed at "Opening…" after a thief's worker had been installed.
+In 24 more runs, the test always reloaded while that worker was still taking over, though none of them hung. It now waits for the takeover. That the takeover caused the hang is a guess.
+Our own worker skips its wait only on a phone's first release, or over a worker of an early one, so a user could meet this only by reloading in that moment.
+
+## A port that was taken
+
+`care.test.js` failed once on an idle machine, just after a whole run had passed: its first server found its reserved port in use. Who had it was not found.
+The reservation was an idle connection on a port that the system had chosen. That keeps the port from those who ask for any, but not from a Go test whose server comes back to the one that it had before.
+The browser tests now choose from a range of their own, below the system's, and hold a twin of each port as its lock. Twelve processes that took 90 each at once got 1,080 different ones.

@@ -1,5 +1,7 @@
 # Knowing, at the moment of a dose, that nobody else has given it
 
+This is 0.8.0's design. [One table of who has been heard](who-has-been-heard.md) replaced it.
+
 [Silent phones](silent-phones.md) left three holes: a phone that has only just gone, a phone that nobody expected, and a hub that lies (R4, R30).
 
 ## A phone that has only just gone

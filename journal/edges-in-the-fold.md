@@ -15,7 +15,7 @@ The fold read history's order in about 25 places, and the time of a stamp in ten
 
 The API's timeline stays in history's order. The app's is in the order of writing.
 
-**Left.** A phone that is alone does not flag its writes, so ties between two such phones still go by their stamps, as in 0.6.0.
+**Lone phones.** Up to 0.8.0, a phone that was alone did not flag its writes, so ties between two such phones went by their stamps ([R38](bugs/R38-small-things.md)).
 Flagging them made `TestAnInterruptedRebuildFetchesLittleTwice` fetch 5.7% twice, against 4.2% before and a limit of 5%. The flags are 96 bytes of its 1.6 MB, and the cause was not found.
 
 ## Which records a write names

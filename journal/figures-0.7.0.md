@@ -1,6 +1,6 @@
 # Every run behind the figures of 0.7.0
 
-[The manual](../docs/performance.md) has the method. There were five batches, each on a fresh machine of 32 cores and 128 GB. *Old* is 0.6.0, and times are in seconds.
+[The summary](figures-0.8.0.md#method) has the method. There were five batches, each on a fresh machine of 32 cores and 128 GB. *Old* is 0.6.0, and times are in seconds.
 A star means that the machine's cores waited 700 to 1,300 s in all for their host during that group of runs. In the others they waited under 150.
 
 | Batch | A | B | C | D and E |

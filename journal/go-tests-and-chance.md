@@ -34,3 +34,65 @@ Plain repeats found only the two faults of the doors' test, under the race detec
 
 Tests with a spare assume that the leader is never stalled for two or three seconds, after which a takeover is right. None failed that way in these runs.
 The fleet's test plays a timetable by the real clock, and the tests of WebRTC rest on the product's limit of 2 s for a handshake to begin.
+
+## Before 0.9.0
+
+CI failed by chance twice, so we searched again. A loop ran one test at a time, the new ones most often, and stopped one of its processes at random for up to half a second. That needs no special build.
+The machine's load was 200 to 500, where a process got a twentieth of a core or less. A timeout meant nothing there, so we measured processor time and read the tests.
+
+| Test | Cause | Found by | Change |
+| --- | --- | --- | --- |
+| `TestABlankMachineGetsFromAKeptMirrorWhatNoSurvivorHas` | The product: [an idle mirror missed a write between two links](bugs/idle-mirror-misses-records.md). | CI's log | It syncs on every welcome. |
+| `TestAnAllergyCrossesASatelliteInTheFirstSpellAheadOfEarlierPhotos` | The product: a stalled mirror was sent no records. | 16 runs at once, and then a trace of each message | It is sent them. |
+| The first of these again | The product: [a kept mirror counted before it had reported](bugs/kept-mirror-not-waited-for.md). | Pauses | It counts from its report. |
+| `TestAMirrorTakesOverFromASeizedServerThatIsStillRunning` | The product: `site-lost --cancel` returned while the server was starting again. | Reading, and then a build whose restart took 2 s | It waits for the server. |
+| `TestARoundOfCopiesAmongNearlyFullPhonesDoesNotStallTheServer` | It timed 0.19 s of work by the wall clock. At the lowest priority, beside one busy thread, that takes 13 s of its 10. | Reading, and measuring | It counts processor time. |
+| `TestTheLargestPictureComesBackAsItWasWritten` | Under the race detector, one wait held about 26 s of processor time, one process after another. | Measuring | It waits for each of three steps. |
+| `TestASlowedProcessGetsNoMoreThanItsShareOfACore` | It could look just after a late stop, before that had been made up for. | Reading | It waits until the share is right. |
+| Any with a real server | One sync of 2 s makes a server fall silent. The browser tests met syncs of a second while builds were writing. | Those tests | `scripts/in-memory` keeps their files in memory. |
+
+Only the first three failed by themselves. The picture's test failed only at that load, and the others never did. Four of the eight were faults of the product, and all four were in this release's new code for mirrors.
+
+The tests of early lists give the index a deadline by the real clock. They passed with its rest between steps cut to nothing.
+
+Tests with a spare still assume that the leader is never stalled for three seconds. Two failed that way at a load of 300: `TestNoCommandLeavesASecretInAFile` and `TestEveryServerKeepsItsDoorsThroughChangesOfRole`.
+`admit` waits for each file of a pack to be safe before it begins the next. At that load, 40 files took more than the minute that a test gives a command.
+With two steps, the picture's test still needed about a fifth of a core under the race detector. On a crowded machine it failed 3 runs of 33. The two that were traced were still making their way, at different steps.
+Two runs of `e2e` on one machine can take each other's ports. CI has only one.
+
+## The harness, the hosts and the check, before 0.9.0 landed
+
+Six full runs of CI had each failed on other tests. We ran `e2e` about a dozen times, the drill's tests four times, and the hosts, storage and the check two to four times, at a load of 50 to 350 on 32 cores.
+
+| How the tests were disturbed | What it found |
+| --- | --- |
+| Pauses of up to 0.6 s at syncs, jobs, reads, writes and dials, with processes stopped for up to 0.5 s. Plain, and under the race detector. | Nothing in `e2e`, the hosts, storage or the check. |
+| One process in three stopped for up to 4.5 s. The tests of ways back were left out. | Nothing. |
+| Every process stopped at once for up to 5 s, as when a virtual machine is. | The scene with a gap, and WebRTC. |
+| **One phone in three slow at one step for its whole life**, with pauses of up to 0.9 or 1.5 s elsewhere. | Four more. With pauses of 30 ms elsewhere, it found nothing. |
+| Logging why the drill kept time real, with a pause inside its gauge. | The gauge's race. |
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestWritesBecomeSafeWhileOtherPhonesAreFrozen` | It allowed 6 s by the wall clock. Starved, a sound build took 7 to 10 s, and failed 4 runs of 12. | It allows 60 of the site's own round trips, of at least 0.1 s each, to every write. A build whose keepers are never late took 82. On a very slow machine it can miss that fault, so the deadline in seconds rests on the simulator. |
+| `TestASlowCardIsTimedWithNothingSkipped` | Not reproduced, in over 100 runs. It passed on a twentieth of a core, and through stops of up to 18 s, so the guess that it needs speed was wrong. But the gauge summed its debts before it read each phone's. A receipt between the two left the drill free to skip, with the rebuild not done. | The sum comes last. With a pause between the two, 3 runs of 16 reached that state before, and none of 24 after. None of the three skipped, so this may not be what CI met. |
+| Any drill that watches screens, by reading | The vigil took a pause between two readings of the clock for a skip. | It reads them in the other order. |
+| Tests with a spare, by reading | The product. A spare that had stood still took over as it woke. `TestNoCommandLeavesASecretInAFile` stops its spare during a restart, which can last 3 s. | It counts at most half a second from one look to the next. With both servers stopped for 5 s, there were 3 takeovers in 4 stops before, and none after. |
+| `TestHeadquartersReadsChartsFromItsCopyAndTheSiteLearnsWhoDid` | The product. A mirror's routine reading had no phone and no serial, like a server's entry of 0.7.0, so every copy of it was listed. | It has a serial. A new test listed it four times without that. |
+| `TestNoActClosesAWayBackFromAGap` | It took the first page of every term from the phones. A server that pauses for 2 s opens another term. | It takes the allergy's page. |
+| `TestNoActClosesAWayBack`, at a close | A reader that was slow to reach the server copied its writes to others. They were then held for review, and a phone that carries one rightly stays. 3 scenes of 24 had such a phone. | It waits for the erasure unless the phone carries a held write. |
+| `TestALostKitIsChangedTwiceWhileAPhoneIsOff` | By the logs, a phone was given the second code before it had followed the first change, and forgot it then, as it is meant to. | Every change of kit first waits for its phones to follow the last. |
+| `TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole` | The file also had six writes that its phone still carried for others. | The second count must be 300 more than the first. |
+
+### The night's record at a new position
+
+[The easing](a-quicker-ci.md) of `TestNoActClosesAWayBackFromAGap` hid no fault. With the server dead and the night's phones on, a holder got that write with no stamp in about a third of the scenes.
+A server that was rebuilt from the holders stamped it afresh, and moved it back to its first place when the night's phones came. The test now demands that.
+It also allows the fresh stamp for a while on a way that has a night's phone, since another phone can bring the bare write first.
+
+### What is left
+
+- The tests of WebRTC fail if their process stands still for 1.6 s in a handshake. One takes 0.4 s of its 2, even under the race detector at a load of 180.
+- Under the race detector, one wait of `TestAServerIsReplacedAfterThousandsOfRestarts` has about 12 s of processor time in a row. It took 37 s of its 60 on crowded cores. The picture's longest took 15 s.
+- A leader that alone stands still for 3 s is rightly replaced, and a drill skips on after 20 s with no progress.
+- The fleet's test still plays its timetable by the real clock. It passed all four of its disturbed runs.

@@ -1,5 +1,7 @@
 # Which silent phones may hold a dose
 
+This is 0.8.0's design. [One table of who has been heard](who-has-been-heard.md) replaced it.
+
 **Problem.** Most of a site's phones are silent at any moment, and a few of those may hold a dose. 0.7.0 doubted only phones that had not been heard in the server's term (T2, T3, T6, T28).
 
 | Option | Result |

@@ -34,7 +34,7 @@ Three machines of 8 cores each ran one seed, 9002 to 9004, with the log on. Each
 the longest wait is about 2.6 s. We had asked the smallest and fastest first, which is best for the mean and worst for whoever writes on a slow phone.
 
 The gain was less than that sum said, and came and went. The log showed outboxes whose first 4 KiB came at once and whose rest came 3 to 5 s later. A dozing phone's first answer takes 160 ms, so the pacer
-took most phones for distant ones and paced them apart. [The new pacer](../internal/core/flow/doc.go) ended that, and the p99 fell to 3.5 s.
+took most phones for distant ones and paced them apart. [The new pacer](../internal/core/server/air/flow/doc.go) ended that, and the p99 fell to 3.5 s.
 
 **Outlines.** The seal of a backlog's receipt covers uncompressed parts, so its author can make the same bytes in any release. The cost is on the phone: where it has no room for the copy, it keeps an index
 of about 80 bytes a write in place of 6, until that is pruned.

@@ -33,3 +33,22 @@ The judge also found that the third reuse of a number left no spare wristband, s
 ## The cost
 
 A registration with no name that is struck and retyped gives a second chart, with an alert: it is the same evidence as another unknown patient on that wristband. So does a true merge of two unlike names. A file names the ids of other people's registrations, but nothing that they say.
+
+## Asking
+
+Each fix above bought one more case with one more guess, and N1084 and N1195 showed the end of that road: a respelt patient leaves exactly the records of a relative. So whoever takes the file in is now shown both, and asked. The cover stores the answer.
+
+| Guess | Now |
+| --- | --- |
+| A chart's opening record stands for whoever is described on it later | Deleted, with its field in the file. Unlike names are asked about. |
+| A struck registration that was typed again with one slip is the same person | Deleted. It is asked about, so namesakes on a reused wristband no longer share a chart. |
+| A file of 0.7.0 is matched by its details, or by other care | Deleted. It is asked about. |
+| A struck registration on a relative's chart is the patient's own if the details agree | Kept, but it only decides whether to ask. Without it, 3 of 163 drawn crowds had two strangers in dispute for nothing. |
+
+A chart that is in care under the patient's wristband is asked about too, since a patient is often scanned at the gate before their file comes. Staff can name any other chart, which covers a wristband that changed where no record says so.
+
+**The cost.** A program that takes files in with no answers now gets a second chart, with an alert, in the three deleted cases. The crowd's staff answer truthfully two times in three. When they cannot tell, a retyped registration now excuses a second chart with its alert, as other slips did.
+
+**What the crowds then found.** "Two people" at first held for the other chart's wristband for good. A later wrong merge put the patient's second chart under that wristband, and no alert named it (seed 9302435). The answer now lapses when that chart gains a wristband or a registration.
+In seed 9301612 the judge's own staff called a file of two merged people "one patient" with either's chart. They now cannot tell, as they could not for such a chart.
+In seed 9400634 the answer "one patient" for one chart merged it with another, though the two had been told apart. An old file fitted both, and whichever was found first had won. A chart that has the person's own registration now comes before one that has only read of it, and staff's word before both.

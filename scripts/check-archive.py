@@ -127,6 +127,21 @@ def spans(pairs: list[list[str]]) -> bytes:
     return out
 
 
+def blob_field(fields: bytes) -> Optional[bytes]:
+    """Gives the value of tag 5, by which a picture names its body."""
+    at = 0
+    while at < len(fields):
+        tag, size, shift = fields[at], 0, 0
+        while shift == 0 or fields[at] > 127:
+            at += 1
+            size |= (fields[at] & 127) << shift
+            shift += 7
+        at += 1 + size
+        if tag == 5:
+            return fields[at - size : at]
+    return None
+
+
 def canonical(e: dict[str, Any], body: bytes) -> bytes:
     term, seq = position(e["position"])
     entities = e["entities"]
@@ -161,6 +176,7 @@ def chain(hashes: Iterable[bytes], head: bytes = ZERO) -> bytes:
 @dataclass
 class Chart:
     count: int = 0
+    pictures_missing: int = 0
     heads: dict[int, bytes] = field(default_factory=dict)  # by term
 
 
@@ -180,7 +196,7 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
     """Gives the faults."""
     faults: list[str] = []
     charts: dict[Entity, Chart] = defaultdict(Chart)
-    listed: dict[Entity, tuple[int, str]] = {}
+    listed: dict[Entity, tuple[int, str, int]] = {}
     pages: dict[Position, Any] = defaultdict(lambda: hashlib.sha256(b"G"))
     summary = hashlib.sha256()
     ending: Optional[dict[str, str]] = None
@@ -195,7 +211,7 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
                 summary.update(line + b"\n")
                 if number > 1:
                     row = json.loads(line)
-                    listed[row["chart"]["type"], row["chart"]["key"]] = row["count"], row["fingerprint"]
+                    listed[row["chart"]["type"], row["chart"]["key"]] = row["count"], row["fingerprint"], row.get("pictures_missing", 0)
                 continue
             if line.startswith(b'{"server":'):
                 ending = json.loads(line)
@@ -206,7 +222,11 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
             if not HEAD.fullmatch(head):
                 raise ValueError("it is not an entry as a server writes them")
             entry = json.loads(head + b"}")
-            data = canonical(entry, b"" if body == b"null}" else body[:-1])
+            body = b"" if body == b"null}" else body[:-1]
+            blob = blob_field(bytes.fromhex(entry.get("fields", "")))
+            if blob and body and blob != uv(len(body)) + hashlib.sha256(body).digest():
+                raise ValueError("its picture is not the one that it names")
+            data = canonical(entry, b"" if blob else body)
         except (ValueError, KeyError, TypeError, AttributeError, IndexError, OverflowError) as error:
             faults.append(f"line {number} cannot be read: {error}")
             continue
@@ -218,6 +238,7 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
         for entity in entities:
             chart = charts[entity]
             chart.count += 1
+            chart.pictures_missing += bool(blob and not body)
             chart.heads[term] = chain([hashlib.sha256(data).digest()], chart.heads.get(term, ZERO))
         if any(term == of and first <= seq <= to for of, first, to in covers):
             pages[term, (seq - 1) >> (term & 15)].update(data)
@@ -225,10 +246,13 @@ def check(lines: Iterable[bytes], checkpoint: dict[str, str], covers: list[tuple
         faults.append("the archive is cut short, or its list of charts is not signed by a server of the checkpoint's site")
     for entity in sorted({*charts, *listed}) if ending else []:
         chart = charts[entity]
-        if listed.get(entity) != (chart.count, chain(chart.heads.values()).hex()):
+        if listed.get(entity) != (chart.count, chain(chart.heads.values()).hex(), chart.pictures_missing):
             faults.append(f"{entity} is not as it was: it has {chart.count} entries, and had {listed.get(entity, [0])[0]}")
     if chain(page.digest() for page in pages.values()).hex() != checkpoint["fingerprint"]:
         faults.append("the covered entries do not give the checkpoint's fingerprint")
+    for entity, chart in sorted(charts.items()):
+        if chart.pictures_missing:
+            print(f"{entity} lacks {chart.pictures_missing} of its pictures", file=sys.stderr)
     return faults
 
 

@@ -135,7 +135,7 @@ func TestTheServerSignsItsSiteAndItsFiles(t *testing.T) {
 	for _, name := range []string{"ar", "en", "es", "fr", "index", "uk"} {
 		want = append(want, "/common/languages/"+name+".json")
 	}
-	if !slices.Equal(paths, want) {
+	if want = append(want, "/app/shipped-forms.json"); !slices.Equal(paths, want) {
 		t.Errorf("it lists %q", paths)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/questionnaire"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/app/about"
 	"lifeboat/web/languages"
@@ -38,6 +39,9 @@ const (
 	cataloguesFolder = "common/languages/"
 	contentTypeJSON  = "application/json"
 )
+
+// shippedFormsFile is where the app finds the forms that come with Lifeboat.
+const shippedFormsFile = "app/shipped-forms.json"
 
 // The files that are not served as they are.
 const (
@@ -103,6 +107,9 @@ func readRelease(folder fs.FS, name string) (*release, error) {
 		fmt.Fprintf(hash, "%s %d %s", name, len(data), data)
 		r.add(cataloguesFolder+name, file{contentTypeJSON, data})
 	}
+	forms, _ := json.Marshal(questionnaire.Shipped()) // they have been read from JSON
+	hash.Write(forms)
+	r.add(shippedFormsFile, file{contentTypeJSON, forms})
 	moduleHash, err := fs.ReadFile(folder, moduleHashFile)
 	if err == nil {
 		r.Files = slices.Insert(r.Files, 0, about.File{Path: modulePath, Integrity: integrity(moduleHash)})

@@ -96,7 +96,8 @@ class Screens extends Calls {
 
   private static void runOtherApp(Intent intent, int request) throws Exception {
     show("asked", intent.getAction());
-    if (intent.getAction().equals(MediaStore.ACTION_IMAGE_CAPTURE)) {
+    boolean mayWrite = ((int) of(intent).getOrDefault("flags", 0) & Intent.FLAG_GRANT_WRITE_URI_PERMISSION) != 0; // as from Android 18
+    if (intent.getAction().equals(MediaStore.ACTION_IMAGE_CAPTURE) && mayWrite) {
       Files.writeString(value(photos().openFile((Uri) of(intent).get(MediaStore.EXTRA_OUTPUT), "w")), "wound");
     }
     Intent result = new Intent().setData(make(Uri.class, of(intent).getOrDefault(Intent.EXTRA_TITLE, "referral")));

@@ -68,6 +68,7 @@ class Services extends Calls {
     does("Intent.setAction", (self, args) -> of(self).put("action", args[0]));
     does("Intent.setData", (self, args) -> of(self).put("data", args[0]));
     does("Intent.putExtra", (self, args) -> of(self).put((String) args[0], args[1]));
+    does("Intent.addFlags", (self, args) -> of(self).put("flags", args[0]));
     gives("Intent.getAction", (self, args) -> of(self).get("action"));
     gives("Intent.getData", (self, args) -> of(self).get("data"));
     gives("Intent.getIntExtra", (self, args) -> of(self).getOrDefault(args[0], args[1]));

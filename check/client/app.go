@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -95,7 +96,8 @@ func (a *App) Look(ctx context.Context, patient Entity) (record.Screen, error) {
 			Missing bool
 		}
 		Orders []struct {
-			DueState string `json:"due_state"`
+			DueState   string `json:"due_state"`
+			UnknownWhy string `json:"unknown_why"`
 		}
 		Unheard []struct{ Name string }
 	}
@@ -109,6 +111,7 @@ func (a *App) Look(ctx context.Context, patient Entity) (record.Screen, error) {
 	}
 	for _, order := range chart.Orders {
 		screen.PlainlyDue = screen.PlainlyDue || order.DueState == "yes"
+		screen.Doubt = cmp.Or(screen.Doubt, order.UnknownWhy)
 	}
 	for _, phone := range chart.Unheard {
 		screen.Unheard = append(screen.Unheard, phone.Name)

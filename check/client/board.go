@@ -30,6 +30,6 @@ func (a *API) ReadBoard(ctx context.Context) error {
 			view.Rows = append(view.Rows, record.Row{Entity: Patient(p.Key).String(), State: st.State, Records: p.Records})
 		}
 	}
-	a.add(record.Record{View: &view})
+	a.addView(ctx, &view)
 	return nil
 }

@@ -30,6 +30,11 @@ type Status struct {
 	Unsafe      int      `json:"unsafe"`
 	Pending     []string `json:"pending"`
 	Servers     []Server `json:"servers"`
+	// Checkpoint is the newest that an earlier server signed. It is zero if the phones had none.
+	Checkpoint struct {
+		Verdict string `json:"verdict"`
+		Events  int    `json:"events"`
+	} `json:"checkpoint"`
 }
 
 // A Server is one that has stamped for the site.
@@ -122,7 +127,7 @@ func (a *API) ReadChart(ctx context.Context, entity Entity, plain bool) error {
 			view.Lines = append(view.Lines, &record.Line{ID: line.ID, Position: line.Position, Author: line.Author})
 		}
 	}
-	a.add(record.Record{View: &view})
+	a.addView(ctx, &view)
 	return nil
 }
 
@@ -143,7 +148,7 @@ func (a *API) ReadExport(ctx context.Context, plain, final bool) error {
 			view, view.Listed, view.Fingerprint = listed, true, after.Fingerprint
 		}
 	}
-	a.add(record.Record{View: &view})
+	a.addView(ctx, &view)
 	return nil
 }
 

@@ -22,7 +22,7 @@ var barred = map[record.Bar]Claim{record.Malformed: turnedAway, record.Stranger:
 // judgeContent holds every event that anyone was shown against what was sent.
 func judgeContent(h *history, v *Verdict) {
 	judged := map[*record.Line]bool{} // exports share most of their lines
-	for _, s := range h.from(record.Export, record.Chart, record.ServerDisk, record.Trial) {
+	for _, s := range h.from(record.Export, record.Chart, record.ServerDisk, record.Trial, record.Raid) {
 		ids := make(map[string]bool, len(s.Lines))
 		contents := map[string]int{}
 		for _, line := range s.Lines {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -21,11 +22,14 @@ var (
 	anyPhone = anyOf(
 		`any phone in \d+ lost records of the roster;`,
 		`\d+ lost records of the roster, written off$`,
+		`\d+ more phones that a revoked server enrolled$`,
 		`any phone that joined (?:later|before the site's first record|another copy of this server),`,
 	)
-	// So many writes, and no more.
+	// The writes that the server names for it, and no more than so many.
 	soMany = anyOf(
 		`(\d+) missing entries, written off$`,
+		`(\d+) pictures that have not arrived$`,
+		`(\d+) missing pictures, written off$`,
 		`(\d+) missing entries that are in the mission's archive;`,
 		`(\d+) entries of a former site that are not here;`,
 		`(\d+) entries that a revoked server stamped after the last that was known of it$`,
@@ -44,10 +48,15 @@ var (
 		`\d+ entries that came only after a server was revoked,`,
 		`\d+ entries that a revoked server's key could have sealed,`,
 		`\d+ acts of a revoked server, to be made again or dismissed `,
-		`checkpoint .+, which covers entries that are written off or void, and so cannot be checked$`,
+		`checkpoint .+, which covers entries that are written off or void,(?: or missing pictures of an earlier release,)? and so cannot be checked$`,
 		`checkpoint .+, for which the history could not be read$`,
 		`checkpoint .+, which this history does not match;`,
 		`\d+ charts are yet to be read for this list$`,
+		`\d+ charts that are yet to be read again, and were not in use when they last were$`,
+		`\d+ charts that a fault in Lifeboat kept from being worked out$`,
+		`whatever awaits review, which is in no export until it is accepted$`, // another exception counts those
+		`whatever this folder has lost, since it is damaged;`,
+		`any records up to \S+ that were only on \d+ phones which were given up unheard;`, // each has an exception of its own
 		`what has been written since this server last heard from any phone$`,
 		`this mirror cannot reach the site, and lacks whatever has been written since it could$`,
 		`whatever the site lacks or this mirror has yet to copy,`, // it then says that it is rebuilding
@@ -69,10 +78,14 @@ type excuses struct {
 // An allowance is how many writes may yet be found absent.
 type allowance int
 
-// spend reports whether there is room for one more, and takes it.
-func (a *allowance) spend() bool {
-	*a--
-	return *a >= 0
+// excuse reports whether an exception with a count covers an absent write, and counts it. The server must have named that very
+// write. Only if its exceptions changed before it could be asked does the count alone decide.
+func (s *view) excuse(w *write) bool {
+	if s.Excepted != nil && !s.Excepted.Names(w.id(), w.positions...) {
+		return false
+	}
+	s.excuses.writes--
+	return s.excuses.writes >= 0
 }
 
 // readExceptions breaks a claim for each exception that it does not know. Such a one excuses nothing.
@@ -95,6 +108,9 @@ func readExceptions(s *record.View, v *Verdict) (e excuses) {
 			known = noWrite.MatchString(text)
 		}
 		v.hold(exceptionKnown, known, "%q", text)
+	}
+	if e.writes > 0 && s.State != record.Rebuilding {
+		v.Counts[fmt.Sprint("views with a counted exception, whose writes were named: ", s.Excepted != nil)]++
 	}
 	return e
 }

@@ -3,6 +3,8 @@ package judge
 import (
 	"slices"
 	"testing"
+
+	"lifeboat/check/record"
 )
 
 func TestAnExceptionExcusesOnlyWhatItSays(t *testing.T) {
@@ -47,6 +49,35 @@ func TestAnUnknownExceptionFailsTheRunAndExcusesNothing(t *testing.T) {
 		drop(d.export, 1)
 		if broken := d.judge().Broken(); !slices.Contains(broken, wholeAsOf) || !slices.Contains(broken, gapsListed) {
 			t.Errorf("with a write absent, %q broke only %v", exception, broken)
+		}
+	}
+}
+
+func TestACountedExceptionExcusesOnlyTheWritesThatTheServerNames(t *testing.T) {
+	const exception = "1 missing entries, written off"
+	for name, c := range map[string]struct {
+		excepted record.Excepted
+		excused  bool
+	}{
+		"its id":           {record.Excepted{IDs: [][2]string{{"a-boot-1", "a-boot-1"}}}, true},
+		"its position":     {record.Excepted{Positions: []record.Range{{First: position(2), Last: position(2)}}}, true},
+		"another id":       {record.Excepted{IDs: [][2]string{{"a-boot-2", "a-boot-9"}, {"c-boot-0", "c-boot-9"}}}, false},
+		"another position": {record.Excepted{Positions: []record.Range{{First: position(4), Last: position(9)}}}, false},
+	} {
+		d := newDay()
+		d.export.Exceptions, d.export.Excepted = []string{exception}, &c.excepted
+		drop(d.export, 1)
+		d.chart.Exceptions, d.chart.Excepted = []string{exception}, &c.excepted
+		d.chart.Holes = []record.Hole{{ID: "a-boot-1", Position: position(2), Entity: "patient/1", Author: "a", Kind: "note"}}
+		d.extra = append(d.extra, record.Record{At: 6000, View: &record.View{
+			Source: record.Board, State: record.Whole, AsOf: 5000, Exceptions: []string{exception}, Excepted: &c.excepted,
+			Rows: []record.Row{{Entity: "patient/1", State: record.Whole, Records: 2}},
+		}})
+		broken := d.judge().Broken()
+		for _, claim := range []Claim{wholeAsOf, gapsListed, noGapsShown, rowIsWhole} {
+			if slices.Contains(broken, claim) == c.excused {
+				t.Errorf("with %s named, %v is broken: %v", name, claim, !c.excused)
+			}
 		}
 	}
 }

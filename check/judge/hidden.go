@@ -25,7 +25,7 @@ func judgeStandings(h *history, v *Verdict) {
 			v.hold(plainIsFull, settled || s.Early != "", "%v", s)
 		}
 		if s.Source == record.Chart {
-			v.hold(noGapsShown, !settled || len(s.Holes) <= int(s.excuses.writes), "%v", s)
+			v.hold(noGapsShown, !settled || s.excusesHoles(), "%v", s)
 		}
 		lines := s.byID()
 		if s.State == record.Whole {
@@ -41,6 +41,13 @@ func judgeStandings(h *history, v *Verdict) {
 	}
 }
 
+// excusesHoles spends the allowance of a copy of the view.
+func (s view) excusesHoles() bool {
+	return !slices.ContainsFunc(s.Holes, func(hole record.Hole) bool {
+		return !s.excuse(&write{ids: []string{hole.ID}, positions: []record.Position{hole.Position}})
+	})
+}
+
 // judgeWhole needs the view's time. One that has yet to come is from a wrong clock, and proves nothing.
 func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	if s.AsOf > s.at+clockSlack {
@@ -49,7 +56,7 @@ func judgeWhole(h *history, v *Verdict, s view, lines map[string]*record.Line) {
 	}
 	for _, w := range h.about(s) {
 		if h.owes(s, w) {
-			v.hold(wholeAsOf, lines[w.id()] != nil || s.excuses.writes.spend(), "%v is not in %v, as of %d", w, &s, s.AsOf)
+			v.hold(wholeAsOf, lines[w.id()] != nil || s.excuse(w), "%v is not in %v, as of %d", w, &s, s.AsOf)
 		}
 	}
 }
@@ -70,7 +77,7 @@ func judgeGaps(h *history, v *Verdict, claim Claim, s view, lines map[string]*re
 	for _, w := range h.about(s) {
 		for _, p := range w.positions {
 			if p.Seq < highest[p.Term] {
-				v.hold(claim, lines[w.id()] != nil || s.lists(p) || s.excuses.writes.spend(), "%v is hidden in %v", w, &s)
+				v.hold(claim, lines[w.id()] != nil || s.lists(p) || s.excuse(w), "%v is hidden in %v", w, &s)
 			}
 		}
 	}

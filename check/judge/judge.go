@@ -16,6 +16,7 @@ import (
 var promises = [...]string{
 	1: "Nothing lost", "Nothing twice", "Nothing reordered", "Nothing hidden", "Care never waits", "One answer", "No strangers",
 	"Enough phones, whichever they are", "Proved the same", "A lost phone tells little", "Copied with no server", "Seen with no server",
+	"A returning server takes nothing away", "A raid loses minutes", "Pictures cost records nothing",
 }
 
 // examples is how many breaches of one claim are printed.
@@ -47,7 +48,7 @@ func Judge(records []record.Record) *Verdict {
 	for _, rule := range []func(*history, *Verdict){
 		judgeFinal, judgeServerDisks, judgePhoneDisks, judgeContent, judgeIdentity,
 		judgePositions, judgeFirstStamps, judgeOrder, judgeSeen, judgeStandings, judgeRows, judgeAnswers, judgeCalms, judgeFingerprints,
-		judgeTrials, judgeScreens, judgeAbsences,
+		judgeTrials, judgeRaids, judgePictures, judgeScreens, judgeAbsences,
 	} {
 		rule(h, v)
 	}

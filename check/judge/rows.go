@@ -17,13 +17,13 @@ func judgeRows(h *history, v *Verdict) {
 			if row.State != record.Whole {
 				continue
 			}
-			owed := 0
+			owed, s := 0, s // an event can be on several rows, so each has the whole allowance
 			for _, w := range h.byEntity[row.Entity] {
-				if h.owes(s, w) {
+				if h.owes(s, w) && !s.excuse(w) {
 					owed++
 				}
 			}
-			v.hold(rowIsWhole, row.Records+int(s.excuses.writes) >= owed, "%s has %d records of %d in %v", row.Entity, row.Records, owed, &s)
+			v.hold(rowIsWhole, row.Records >= owed, "%s has %d records of %d in %v", row.Entity, row.Records, owed, &s)
 		}
 	}
 }

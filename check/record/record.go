@@ -27,6 +27,9 @@ type Sent struct {
 	Bar      Bar      `json:"bar,omitempty"`
 }
 
+// Picture is the kind of a write whose body is a picture.
+const Picture = "picture"
+
 // A Bar is why a write must never be in the history.
 type Bar string
 
@@ -90,4 +93,6 @@ type Calm struct {
 	Stall  int64  `json:"stall,omitempty"` // the machine's own longest, if that was measured; it excuses nothing
 
 	NoServer bool `json:"no_server,omitempty"`
+	// Returning says that a blank server started as the spell began, after an outage.
+	Returning bool `json:"returning,omitempty"`
 }

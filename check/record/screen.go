@@ -6,6 +6,7 @@ type Screen struct {
 	Took       int64    `json:"took"` // milliseconds from the question to this record
 	IDs        []string `json:"ids"`  // of the records on the chart
 	PlainlyDue bool     `json:"plainly_due,omitempty"`
+	Doubt      string   `json:"doubt,omitempty"`   // the reason that the app gave for doubting a dose
 	Unheard    []string `json:"unheard,omitempty"` // the phones that the app said it had no word from
 }
 

@@ -15,6 +15,8 @@ const (
 	// Trial is the history that a blank server rebuilt from copies of the phones' folders, with two phones left out.
 	// The real phones never meet that server, so its stamps do not count.
 	Trial Source = "trial"
+	// Raid is such a history from only the phones that a raid spared, two sync periods after the last write.
+	Raid Source = "raid"
 )
 
 // The standings of a site or a chart.
@@ -47,7 +49,11 @@ type View struct {
 	Fold        string `json:"fold,omitempty"` // a digest of a complete chart's clinical state
 
 	Exceptions []string `json:"exceptions,omitempty"` // in the server's words
+	// Excepted is the writes that the server named, straight afterwards, for the exceptions that only give a count. It is nil if
+	// there are none of those, or if they had changed by then.
+	Excepted *Excepted `json:"excepted,omitempty"`
 
+	Spared  string   `json:"spared,omitempty"`  // what a raid left, in words
 	Absent  []string `json:"absent,omitempty"`  // the phones that a trial left out
 	Unheard []string `json:"unheard,omitempty"` // the phones that its server said it had not heard
 

@@ -43,6 +43,22 @@ func (s *site) nursesShareAChart() {
 		s.recovers(v)
 	}
 	s.seeItDue(nurses)
+	s.beginOutage()
+	s.seeItDue(nurses)
+	s.serverReturns(v)
+	s.seeItDue(nurses)
+}
+
+// serverReturns times the writes and the screens from a blank server's start, until well after it is whole.
+func (s *site) serverReturns(v *server) {
+	s.awaitSteadyMachine()
+	began := time.Now()
+	stall := s.stallDuring(func() {
+		s.serve(v)
+		s.recovers(v)
+		time.Sleep(longAbsence)
+	})
+	s.log.Add(record.Record{Calm: &record.Calm{What: "a rebuild", Length: time.Since(began).Milliseconds(), Stall: stall.Milliseconds(), Returning: true}})
 }
 
 func (s *site) seeItDue(nurses []*nurse) {

@@ -35,7 +35,7 @@ func (s *site) enrolNurse(name string) *nurse {
 }
 
 func (s *site) startApp(n *nurse) {
-	n.cmd = s.command("phone", "app", "--data", n.dir, "--sync", "2s")
+	n.cmd = s.command("phone", "app", "--data", n.dir, "--sync", syncPeriod.String())
 	n.App = get(client.StartApp(n.cmd, s.log, n.who, n.name))
 	s.started = append(s.started, n.cmd)
 }
@@ -76,5 +76,5 @@ func (n *nurse) sees(wanted func(record.Screen) bool) error {
 			}
 		}
 	}
-	return fmt.Errorf("%s shows %d records, plainly due: %v, unheard: %v", n.who, len(last.IDs), last.PlainlyDue, last.Unheard)
+	return fmt.Errorf("%s shows %d records, plainly due: %v, doubt: %q, unheard: %v", n.who, len(last.IDs), last.PlainlyDue, last.Doubt, last.Unheard)
 }

@@ -62,20 +62,29 @@ func (s *site) tryWithoutEachTwo() {
 // tryWithout has copies of all but two phones meet a blank server, and records its history as soon as it has heard them.
 func (s *site) tryWithout(first, second *phone) {
 	v := s.servers[0]
-	var copies []*phone
-	for _, p := range without(s.phones, first, second) {
+	copies := s.startTrial(v, without(s.phones, first, second))
+	trial := record.View{Source: record.Trial, Of: v.api.URL, Absent: []string{first.name, second.name}}
+	s.expect(4, "a rebuild ends", s.await(v, func(status client.Status) bool {
+		trial.State, trial.Unheard = status.State, status.Unheard
+		return status.State != record.Rebuilding && hasHeard(status, copies)
+	}))
+	s.endTrial(v, copies, trial)
+}
+
+// startTrial starts a blank server, and copies of some stopped phones.
+func (s *site) startTrial(v *server, phones []*phone) (copies []*phone) {
+	for _, p := range phones {
 		copied := s.newPhone(p.who+"+trial", p.name)
 		copyFolder(p.dir, copied.dir)
 		copies = append(copies, copied)
 	}
 	s.serve(v)
 	s.boot(copies...)
-	trial := record.View{Source: record.Trial, Of: v.api.URL, Absent: []string{first.name, second.name}}
-	s.expect(4, "a rebuild ends", s.await(v, func(status client.Status) bool {
-		trial.State, trial.Unheard = status.State, status.Unheard
-		unheard := func(p *phone) bool { return slices.Contains(status.Unheard, p.name) }
-		return status.State != record.Rebuilding && !slices.ContainsFunc(copies, unheard)
-	}))
+	return copies
+}
+
+// endTrial records the server's history, and does away with it and the copies.
+func (s *site) endTrial(v *server, copies []*phone, trial record.View) {
 	trial.Lines = get(s.lifeboat.Export("export", "--partial", "--data", v.dir))
 	s.log.Add(record.Record{View: &trial})
 	killPhones(copies...)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os/exec"
 	"slices"
+	"time"
 
 	"lifeboat/check/client"
 	"lifeboat/check/record"
@@ -13,6 +14,9 @@ import (
 
 // writesPerSecond is each phone's load.
 const writesPerSecond = 10
+
+// syncPeriod is far shorter than a real site's, so that a story sees many syncs.
+const syncPeriod = 2 * time.Second
 
 // A phone is a device: a folder, and the process that is on it now, if any.
 type phone struct {
@@ -51,7 +55,7 @@ func (s *site) join(v *server, name string, inviteFlags ...string) *phone {
 // boot starts phones, with nothing to write.
 func (s *site) boot(phones ...*phone) {
 	for _, p := range phones {
-		p.cmd = s.command(append([]string{"phone", "run", "--data", p.dir, "--sync", "2s"}, p.flags...)...)
+		p.cmd = s.command(append([]string{"phone", "run", "--data", p.dir, "--sync", syncPeriod.String()}, p.flags...)...)
 		p.Phone = get(client.StartPhone(p.cmd, s.log, p.who, p.name))
 		s.started = append(s.started, p.cmd)
 	}

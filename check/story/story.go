@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/check/client"
@@ -85,6 +86,7 @@ func Full(seed uint64) []Act {
 		{"no link lasts long enough for a large body", (*site).linksAreTooShort},
 	}
 	last := []Act{
+		{"a long past comes back slowly, and the lists come before it", (*site).listsComeEarly},
 		{"no phone's files can be read as a rebuild begins", (*site).phoneReadsFail},
 		{"a heavy backlog goes up", (*site).backlogIsHeavy},
 		{"the whole staff is replaced, and then the server", (*site).staffIsReplaced},
@@ -179,4 +181,13 @@ func (s *site) end() {
 	}
 	s.expect(6, "a site at rest is rebuilt with the same fingerprint", s.await(v, same))
 	s.settle(true)
+	s.expect(9, "a site at rest is rebuilt to match its last checkpoint", bearsOutCheckpoint(get(v.api.Status(s.ctx))))
+}
+
+// bearsOutCheckpoint lets a checkpoint go unchecked only where the server lists that among its exceptions.
+func bearsOutCheckpoint(status client.Status) error {
+	proof := status.Checkpoint
+	listed := slices.ContainsFunc(status.Except, func(text string) bool { return strings.HasPrefix(text, "checkpoint ") })
+	stands := proof.Verdict == "matches" || proof.Verdict == "excepted" && listed
+	return unless(stands && proof.Events > 0 && proof.Events <= status.Events, "of %d events, the checkpoint is %+v", status.Events, proof)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall/js"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/service/app/browser"
 )
@@ -15,23 +16,43 @@ import (
 func main() {
 	// Opening takes the store over, so it waits for the first call: the page makes none until it holds the lock.
 	opened := sync.OnceValues(open)
-	call := func(method, argument string, done js.Value) {
+	call := func(method string, argument, done js.Value) {
 		var result []byte
 		a, err := opened()
 		if err == nil {
-			result, err = a.Call(method, []byte(argument))
+			result, err = a.Call(method, bytesOf(argument))
 		}
 		if err != nil {
 			done.Invoke("", err.Error())
 			return
 		}
-		done.Invoke(string(result), "")
+		done.Invoke(inFormOf(argument, result), "")
 	}
 	js.Global().Call("lifeboatReady", js.FuncOf(func(_ js.Value, args []js.Value) any {
-		go call(args[0].String(), args[1].String(), args[2])
+		go call(args[0].String(), args[1], args[2])
 		return nil
 	}))
 	select {}
+}
+
+// bytesOf takes a string, or the Uint8Array of a call that carries a file.
+func bytesOf(argument js.Value) []byte {
+	if argument.Type() == js.TypeString {
+		return []byte(argument.String())
+	}
+	copied := make([]byte, argument.Length())
+	js.CopyBytesToGo(copied, argument)
+	return copied
+}
+
+// inFormOf gives a result as its call's argument came.
+func inFormOf(argument js.Value, result []byte) any {
+	if argument.Type() == js.TypeString {
+		return string(result)
+	}
+	copied := js.Global().Get("Uint8Array").New(len(result))
+	js.CopyBytesToJS(copied, result)
+	return copied
 }
 
 func open() (*app.App, error) {
@@ -43,8 +64,10 @@ func open() (*app.App, error) {
 	}
 	cfg := app.Config{
 		Store: records, Erased: records.Erased, Shred: records.Shred, Dial: browser.Dial, DialHub: browser.DialHub,
-		Origin: js.Global().Get("origin").String(),
-		Zone:   js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
+		Allowance: func() int64 { return phone.BudgetFor(browser.Space()) },
+		Reserve:   records.Reserve,
+		Origin:    js.Global().Get("origin").String(),
+		Zone:      js.Global().Get("Intl").Call("DateTimeFormat").Call("resolvedOptions").Get("timeZone").String(),
 	}
 	_ = app.Persist(func() error { // if that fails, the app keeps its charts in memory
 		charts, err := browser.OpenEncrypted(name+"-charts-1", 0, true)

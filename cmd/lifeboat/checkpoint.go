@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/core/server/safety/checkpoints"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/service/verify"

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -16,7 +15,7 @@ import (
 
 type drillOptions struct {
 	drill.Options
-	json          bool
+	json, strict  bool
 	seed, draw    uint64
 	count, atOnce int
 }
@@ -27,7 +26,10 @@ func newDrillCommand() *cobra.Command {
 		Use:   "drill [SCENARIO.json]",
 		Short: "Start a whole site, lose its server, and check every promise",
 		Long: "Start a whole site, play a history, apply faults, and judge the result against the drill's own record.\n" +
-			"With no scenario it runs a small one. It exits 0 only if every promise held.",
+			"With no scenario it runs a small one. \n" +
+			"It exits 1 if a record that was promised is lost, doubled, reordered or altered, or a claim was false.\n" +
+			"The verdict also names each promised time that was missed, and what was lost for good. Those depend on this machine\n" +
+			"and on the scenario, so they change the exit status only with --strict.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			// A closed terminal or pipe must not leave gigabytes behind either.
@@ -39,13 +41,17 @@ func newDrillCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return drill.Print(result, o.json, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			if err := drill.Print(result, o.json, cmd.OutOrStdout(), cmd.ErrOrStderr()); err != nil || !o.strict || result.Flawless() {
+				return err
+			}
+			return errors.New("the drill missed a promised time, or lost a record for good")
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Events, "events", "", "a `FILE` of event lines, in place of the built-in generator")
 	flags.StringVar(&o.Out, "out", "", "the `DIR` for the report, the export, the history and the servers' logs")
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
+	flags.BoolVar(&o.strict, "strict", false, "exit 1 also if a promised time was missed, or a record was lost for good")
 	flags.StringVar(&o.Site, "site", "", "keep the prepared site in `DIR`, and reuse it from there")
 	flags.BoolVar(&o.AnyBuild, "any-build", false, "with --site: reuse a site even if another build prepared it")
 	flags.Uint64Var(&o.seed, "seed", 0, "use this seed in place of the scenario's")
@@ -59,12 +65,18 @@ func newDrillCommand() *cobra.Command {
 	return cmd
 }
 
-func (o *drillOptions) run(cmd *cobra.Command, args []string) (result drill.Outcome, err error) {
+// A drillOutcome is a report or a series.
+type drillOutcome interface {
+	drill.Outcome
+	Flawless() bool
+}
+
+func (o *drillOptions) run(cmd *cobra.Command, args []string) (result drillOutcome, err error) {
 	o.Program, err = os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	debug.SetGCPercent(200) // the phones share this process, and its collector
+	drill.PaceCollector()
 	o.Progress = cmd.ErrOrStderr()
 	switch drawn := cmd.Flags().Changed("draw"); {
 	case drawn && len(args) > 0:

@@ -39,7 +39,7 @@ func newExportCommand() *cobra.Command {
 	serverDataFlag(cmd, &dir)
 	stoppedKitFlag(cmd)
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "export what there is, even while rebuilding or with gaps")
-	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
+	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, csv-zip (with each picture as a file), patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
 	cmd.Flags().StringVar(&options.Reason, "reason", "", "open the restricted notes too, and log this `TEXT` as the reason; without it they stay encrypted")
 	return cmd
 }

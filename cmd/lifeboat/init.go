@@ -29,6 +29,7 @@ func newInitCommand() *cobra.Command {
 	var dir, kitPath, name string
 	var hosts []string
 	var practice bool
+	var network networkFlags
 	cmd := &cobra.Command{
 		Use:   "init --data DIR --kit FILE --name SITE",
 		Short: "Make a new site and its kit",
@@ -40,6 +41,9 @@ func newInitCommand() *cobra.Command {
 			}
 			k, err := kit.New(name, hosts, time.Now(), rand.Reader)
 			if err != nil {
+				return err
+			}
+			if err := network.noteOn(k); err != nil {
 				return err
 			}
 			if err := foundSite(dir, kitPath, k); err != nil {
@@ -57,6 +61,7 @@ func newInitCommand() *cobra.Command {
 	requiredFlag(cmd, &name, "name", "the name of the `SITE`")
 	cmd.Flags().StringArrayVar(&hosts, "host", nil, "a public `NAME` or address that browsers will use; private ones need no mention")
 	cmd.Flags().BoolVar(&practice, "practice", false, "make a site for training, which says so on every screen; it can never be made a real one")
+	network.addTo(cmd)
 	return cmd
 }
 

@@ -99,6 +99,7 @@ func checkCopy(cmd *cobra.Command, dir string, site usbcopy.Site) error {
 
 func newKitPrintCommand() *cobra.Command {
 	var path string
+	var network networkFlags
 	cmd := &cobra.Command{
 		Use:   "print --kit FILE",
 		Short: "Write out the kit's printable page again",
@@ -106,11 +107,15 @@ func newKitPrintCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			k, err := kit.Load(path)
 			if err == nil {
+				err = network.noteOn(k)
+			}
+			if err == nil {
 				_, err = cmd.OutOrStdout().Write(k.Printable())
 			}
 			return err
 		},
 	}
+	network.addTo(cmd)
 	requiredFlag(cmd, &path, "kit", "the kit's `FILE`")
 	return cmd
 }

@@ -20,6 +20,7 @@ func launchFlags(cmd *cobra.Command, cfg *serverhost.Config, options *serveOptio
 	flags.BoolVar(&cfg.Mirror, "mirror", false, "only copy the leader, and never take over; for a place that phones cannot reach")
 	flags.StringVar(&cfg.Copy, "copy", "", "keep an encrypted copy in `DIR`, a folder on a USB stick; a replacement reads it first")
 	flags.BoolVar(&options.noMDNS, "no-mdns", false, "do not announce the server on the local network")
+	flags.BoolVar(&cfg.CallPhones, "call-phones", false, "at a new address, call each address of this subnet, for a router that passes no multicast")
 	flags.BoolVar(&options.logJSON, "log-json", false, "log as JSON lines")
 }
 
@@ -30,7 +31,7 @@ func launchOf(cmd *cobra.Command, cfg *serverhost.Config) folder.Launch {
 		stick = whole
 	}
 	launch := folder.Launch{"listen": {cfg.Listen}, "url": cfg.URLs, "peer": cfg.Peers, "copy": {stick}}
-	for _, name := range []string{"mirror", "no-mdns", "log-json"} {
+	for _, name := range []string{"mirror", "no-mdns", "call-phones", "log-json"} {
 		launch[name] = []string{cmd.Flag(name).Value.String()}
 	}
 	maps.DeleteFunc(launch, func(name string, _ []string) bool { return !cmd.Flags().Changed(name) })

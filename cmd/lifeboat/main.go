@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newHealthCommand(),
 		newMissingCommand(),
 		newReferCommand(),
+		newEvacuateCommand(),
 		newAdmitCommand(),
 		newExportCommand(),
 		newAccessCommand(),
@@ -69,11 +70,11 @@ func newRootCommand() *cobra.Command {
 		newKitCommand(),
 		newRetireCommand(),
 		newRevokeCommand(),
+		newSiteLostCommand(),
 		newReviewCommand(),
 		newWriteOffCommand(),
 		newConfirmRosterCommand(),
 		newDrillCommand(),
-		newFleetCommand(),
 	)
 	return root
 }

@@ -50,7 +50,7 @@ func newMissingCommand() *cobra.Command {
 func printMissing(w io.Writer, m server.Missing) error {
 	t := newTable(w)
 	t.row("%s", control.Describe(m.Standing))
-	if m.Missing+len(m.Named) == 0 {
+	if m.Missing+len(m.Named)+len(m.Entities) == 0 {
 		t.row("Nothing is known to be missing.")
 	}
 	if len(m.Find) > 0 {

@@ -19,6 +19,20 @@ func newLog(cmd *cobra.Command) *slog.Logger {
 	return newOutlet(cmd.ErrOrStderr()).NewLog(func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
 }
 
+// quietLog gives a log that drops all but errors until show is called, so that it does not bury a command's questions.
+func quietLog(log *slog.Logger) (quiet *slog.Logger, show func()) {
+	least := new(slog.LevelVar)
+	least.Set(slog.LevelError)
+	return slog.New(leveled{log.Handler(), least}), func() { least.Set(slog.LevelInfo) }
+}
+
+type leveled struct {
+	slog.Handler
+	least slog.Leveler
+}
+
+func (l leveled) Enabled(_ context.Context, level slog.Level) bool { return level >= l.least.Level() }
+
 // newOutlet gives a writer that a paused terminal cannot hold up. What is unwritten gets a moment when the command ends.
 func newOutlet(w io.Writer) *outlet.Outlet {
 	out := outlet.New(w)

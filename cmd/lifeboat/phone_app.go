@@ -19,7 +19,7 @@ type phoneAppOptions struct {
 	servers           urlList
 	port, screensPort uint16
 	shell             bool
-	binder            string
+	binder, budget    string
 }
 
 func newPhoneAppCommand() *cobra.Command {
@@ -36,6 +36,7 @@ func newPhoneAppCommand() *cobra.Command {
 	phoneDataFlag(cmd, &o.Dir)
 	flags := cmd.Flags()
 	flags.Var(&o.servers, "server", "an address to try as well as those that the phone knows; may be repeated")
+	budgetFlag(cmd, &o.budget)
 	flags.DurationVar(&o.SyncPeriod, "sync", phone.DefaultSyncPeriod, "how often to copy the site's recent changes while no screen is open")
 	flags.BoolVar(&o.NoMDNS, "no-mdns", false, "do not use mDNS to find servers and phones, or to be found")
 	flags.BoolVar(&o.Powered, "powered", false, "this device is always on, so other phones prefer it as a hub while there is no server")
@@ -54,6 +55,9 @@ func (o phoneAppOptions) run(cmd *cobra.Command) (err error) {
 	outliveReaders()
 	if o.SyncPeriod <= 0 {
 		return fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.SyncPeriod)
+	}
+	if o.Budget, err = parseBudget(o.budget); err != nil {
+		return err
 	}
 	// A platform may give an offset such as GMT+03:00. The engine ignores that, and the app must still start.
 	if !o.shell && o.Zone != "" && zones.Name(o.Zone) == "" {

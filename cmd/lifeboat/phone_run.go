@@ -20,8 +20,8 @@ import (
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/host/wake"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/storage/folder"
-	"lifeboat/internal/storage/store"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -62,7 +62,7 @@ func newPhoneRunCommand() *cobra.Command {
 	phoneDataFlag(cmd, &o.dir)
 	flags := cmd.Flags()
 	flags.Var(&o.servers, "server", "an address to try as well as those that the phone knows; may be repeated")
-	flags.StringVar(&o.budget, "budget", "64MB", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless")
+	budgetFlag(cmd, &o.budget)
 	flags.BoolVar(&o.keepAll, "keep-all", false, "keep the whole history readable, as far as the budget allows, for a phone that is locked away")
 	flags.DurationVar(&o.period, "sync", 5*time.Minute, "how often to copy the site's recent changes")
 	flags.StringArrayVar(&o.dismiss, "dismiss", nil, "the `ID` of a refused write that has been dealt with, and may be erased when the phone retires; may be repeated")
@@ -73,16 +73,30 @@ func newPhoneRunCommand() *cobra.Command {
 	return cmd
 }
 
+func budgetFlag(cmd *cobra.Command, budget *string) {
+	cmd.Flags().StringVar(budget, "budget", "", "the `SIZE` that the phone may take on disk; writes that are not yet safe are kept regardless "+
+		"(default: half of the free storage, from 64MB to 1GB)")
+}
+
+// parseBudget gives zero if none was set.
+func parseBudget(text string) (int64, error) {
+	budget, err := humanize.ParseBytes(cmp.Or(text, "0"))
+	if text != "" && (err != nil || budget < leastBudget || budget > 1<<50) {
+		return 0, fmt.Errorf("--budget %q must be a size of 100kB or more, such as 64MB", text)
+	}
+	return int64(budget), nil
+}
+
 func (o phoneRunOptions) config() (phone.Config, error) {
-	budget, err := humanize.ParseBytes(o.budget)
+	budget, err := parseBudget(o.budget)
 	switch {
-	case err != nil || budget < leastBudget || budget > 1<<50:
-		return phone.Config{}, fmt.Errorf("--budget %q must be a size of 100kB or more, such as 64MB", o.budget)
+	case err != nil:
+		return phone.Config{}, err
 	case o.period <= 0:
 		return phone.Config{}, fmt.Errorf("--sync %v must be a time above zero, such as 5m", o.period)
 	}
 	return phone.Config{
-		Budget: int64(budget), SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader,
+		Budget: budget, SyncPeriod: o.period, SyncJitter: o.period / 10, Random: rand.Reader,
 		Recalls: clinic.RelatedKinds, Ties: clinic.TyingKinds,
 		KeepAll: o.keepAll,
 	}, nil
@@ -111,6 +125,10 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 			err = errors.Join(err, closed)
 		}
 	}()
+	if o.budget == "" {
+		cfg.Budget = st.FollowSpace(o.dir, phone.BudgetFor)
+		cfg.LeastBudget = phone.DefaultBudget
+	}
 	cfg.CopiedWhileRunning = folder.CopiedWhileRunning(o.dir)
 	engine, err := phonehost.OpenEngine(st, cfg)
 	switch {
@@ -133,7 +151,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 }
 
 // host feeds the engine from standard input until the command is signalled, or the phone has retired.
-func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.Store) error {
+func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st *folder.Store) error {
 	log := newLog(cmd)
 	desk := lines.NewDesk(cmd.OutOrStdout(), log)
 	desk.Refers = clinic.Care{}.Refers
@@ -144,6 +162,7 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 	host := phonehost.Start(engine, phonehost.Config{
 		Store: st, Dial: link.Dialer{}.Dial, Addresses: o.servers, Discover: o.discover(engine),
 		DialPeer: others.Dial, FindPeers: others.Find, Topics: topics.Of, Report: desk.Report, Log: log,
+		Reserve: folder.ReserveIn(o.dir),
 	})
 	defer host.Close()
 	defer host.Leave()
@@ -153,7 +172,13 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st store.
 			log.Error("cannot read standard input; the phone runs on", "error", err)
 		}
 	}()
+	weighed := time.Now()
 	for !host.Needs().Retired && wake.After(cmd.Context(), time.Second) {
+		if o.budget == "" && time.Since(weighed) >= phone.WeighStorageEvery {
+			weighed = time.Now()
+			budget := st.FollowSpace(o.dir, phone.BudgetFor)
+			host.Do(func(p *phone.Phone, _ clock.Now) { p.SetBudget(budget) })
+		}
 		if err := takeAgreement(cmd.Context(), o.dir, host); err != nil {
 			log.Error("cannot agree to the new kit", "error", err)
 		}

@@ -13,6 +13,7 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
+	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/folder"
 )
 
@@ -31,6 +32,9 @@ func reach(cmd *cobra.Command, dir string, wait time.Duration) (*control.Client,
 	client := control.NewClient(dir)
 	for began := time.Now(); ; wake.After(ctx, 20*time.Millisecond) {
 		role, err := client.Role(ctx)
+		if errors.Is(err, context.DeadlineExceeded) && isFree(dir) { // some other program has taken the last server's port
+			err = fmt.Errorf("%w on %s", control.ErrNotRunning, dir)
+		}
 		switch {
 		case err == nil && role.Locked:
 			return client, offerKit(cmd, dir, client)
@@ -47,6 +51,12 @@ func reach(cmd *cobra.Command, dir string, wait time.Duration) (*control.Client,
 			return nil, fmt.Errorf("%w; start it with `lifeboat serve`", err)
 		}
 	}
+}
+
+// isFree reports whether no process has a folder.
+func isFree(dir string) bool {
+	lock, err := durable.Lock(dir)
+	return err == nil && lock.Close() == nil
 }
 
 // change runs a command that needs a running server.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/service/handover"
+	"lifeboat/internal/service/pieces"
 	"lifeboat/internal/storage/kit"
 )
 
@@ -23,7 +25,8 @@ func newReceiveCommand() *cobra.Command {
 		Use:   "receive --data DIR FILE",
 		Short: "Take in the file of a phone that cannot come",
 		Long: "Take in what `lifeboat phone handover` or the app saved. It fills gaps under their seals, and stamps the phone's\n" +
-			"own writes under its name. Nothing counts twice, however often the file or the phone comes.",
+			"own writes under its name. Nothing counts twice, however often the file or the phone comes.\n" +
+			"It also takes the file of pieces that was saved at a mission's close.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
@@ -55,7 +58,7 @@ func newReceiveCommand() *cobra.Command {
 
 // fileKey is the key of a file that may need the kit. The kit's secret stays in this process.
 func fileKey(file io.ReaderAt, kitPath string) ([]byte, error) {
-	if kitPath == "" {
+	if kitPath == "" || pieces.Is(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))) {
 		return nil, nil
 	}
 	k, err := kit.Load(kitPath)

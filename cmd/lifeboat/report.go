@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/service/export"
+	"lifeboat/internal/service/sheet"
 )
 
 var reportFormats = map[string]func(io.Writer, cases.Report) error{
@@ -24,7 +26,7 @@ var reportFormats = map[string]func(io.Writer, cases.Report) error{
 }
 
 func newReportCommand() *cobra.Command {
-	var dir, format string
+	var dir, format, mappingFile string
 	var options control.ReportOptions
 	cmd := &cobra.Command{
 		Use:   "report --data DIR --day YYYY-MM-DD",
@@ -33,8 +35,17 @@ func newReportCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			write, known := reportFormats[format]
-			if !known {
-				return fmt.Errorf("%q is not a format of the report; use text, csv or json", format)
+			switch {
+			case format == "dhis2":
+				mapping, err := readDHIS2Mapping(mappingFile)
+				if err != nil {
+					return err
+				}
+				write = func(w io.Writer, report cases.Report) error { return printDataValueSet(cmd, w, report, mapping) }
+			case !known:
+				return fmt.Errorf("%q is not a format of the report; use text, csv, json or dhis2", format)
+			case mappingFile != "":
+				return errors.New("--mapping is for --format dhis2")
 			}
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				report, err := c.Report(ctx, options, func(p cases.Progress) { tell(cmd, "read %d of %d charts", p.Read, p.Of) })
@@ -48,9 +59,40 @@ func newReportCommand() *cobra.Command {
 	serverDataFlag(cmd, &dir)
 	stoppedKitFlag(cmd)
 	cmd.Flags().StringVar(&options.Day, "day", "", "the day, in the site's time zone (default: today)")
-	cmd.Flags().StringVar(&format, "format", "text", "text; csv, which names no patient; or json, with the patients of each count")
+	cmd.Flags().StringVar(&format, "format", "text", "text; csv or dhis2, which name no patient; or json, with the patients of each count")
+	cmd.Flags().StringVar(&mappingFile, "mapping", "", "a `FILE` of your DHIS2 server's ids (default: go by codes)")
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "count what there is, even while rebuilding or with gaps")
 	return cmd
+}
+
+// readDHIS2Mapping gives nil if no file is named.
+func readDHIS2Mapping(name string) (export.DHIS2Mapping, error) {
+	if name == "" {
+		return nil, nil
+	}
+	file, err := startOfFile(name, control.LongestTableFile+1)
+	if err != nil {
+		return nil, err
+	}
+	if len(file) > control.LongestTableFile {
+		return nil, fmt.Errorf("a mapping may have at most %d bytes", control.LongestTableFile)
+	}
+	text, err := sheet.Lines(file)
+	if err != nil {
+		return nil, err
+	}
+	return export.ParseDHIS2Mapping(text)
+}
+
+func printDataValueSet(cmd *cobra.Command, w io.Writer, report cases.Report, mapping export.DHIS2Mapping) error {
+	set, left, err := export.AsDataValueSet(report.Site, report.Report, control.DescribeReport(report), mapping)
+	if err != nil {
+		return err
+	}
+	for _, row := range left {
+		tell(cmd, "not in the file: %s (%d)", strings.TrimSpace(row.Code+" "+row.Label), row.Total)
+	}
+	return printJSON(w, set)
 }
 
 func printDailyReport(w io.Writer, report cases.Report) error {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -18,6 +19,7 @@ import (
 
 	"lifeboat/docs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
@@ -82,9 +84,10 @@ func (o serveOptions) apply(cmd *cobra.Command, cfg *serverhost.Config) (err err
 	}
 	cfg.MDNS = !o.noMDNS
 	cfg.Card = docs.Card
+	cfg.Machine, _ = os.Hostname() // without it, the server goes by its key
 	cfg.Release = versionText()
 	cfg.Server.Essential = record.EssentialKinds
-	cfg.Server.Care = cases.Care()
+	cfg.Server.Care, cfg.Server.Topics = cases.Care(), topics.Of
 	cfg.Log = newLog(cmd)
 	if o.logJSON {
 		cfg.Log = newOutlet(cmd.ErrOrStderr()).NewLog(func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, nil) })
@@ -103,17 +106,21 @@ func serve(cmd *cobra.Command, cfg serverhost.Config) error {
 		if err := folder.SaveLaunch(cfg.Dir, launch); err != nil {
 			cfg.Log.Warn("`boot install` will not know this server's flags, and must be given them", "error", err)
 		}
-		cfg.Listen = host.Address()
 		fmt.Fprintln(newOutlet(cmd.OutOrStdout()), host.URL())
 	}
 	for {
-		err := serveOnce(cmd.Context(), cfg, started)
+		var host *serverhost.Host
+		err := serveOnce(cmd.Context(), cfg, func(opened *serverhost.Host) {
+			host = opened
+			started(host)
+		})
 		next, again := errors.AsType[serverhost.NewKit](err)
 		if !again {
 			return err
 		}
 		cfg.Log.Info(next.Error())
-		cfg.Kit = next.Kit
+		cfg.Kit, cfg.SiteLost = next.Kit, false
+		cfg.Listen, cfg.URLs = host.Address(), host.NamedURLs()
 		started = func(*serverhost.Host) {}
 	}
 }

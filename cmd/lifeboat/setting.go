@@ -13,6 +13,8 @@ import (
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/labs"
+	"lifeboat/internal/clinic/ordersets"
 	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -20,9 +22,9 @@ import (
 )
 
 func newSettingCommand() *cobra.Command {
-	return group("setting", "Show or change the site's time zone, its languages, its drugs and their classes, its early warning scores, its beds, its report's items, or when a phone is absent",
-		newZoneCommand(), newLanguageCommand(), newDrugsCommand(), newDrugClassesCommand(), newScoresCommand(), newBedsCommand(),
-		newReportItemsCommand(), newAbsentAfterCommand())
+	return group("setting", "Show or change the site's time zone, its languages, its forms, its drugs and their classes, its early warning scores, its beds, its tests, its order sets, its report's items, its Wi-Fi, its servers' names, its mirrors' addresses, or when a phone is absent",
+		newZoneCommand(), newLanguageCommand(), newFormsCommand(), newDrugsCommand(), newDrugClassesCommand(), newScoresCommand(), newBedsCommand(),
+		newTestsCommand(), newOrderSetsCommand(), newReportItemsCommand(), newAbsentAfterCommand(), newWiFiCommand(), newServerNameCommand(), newMirrorAddressCommand())
 }
 
 func newZoneCommand() *cobra.Command {
@@ -63,6 +65,16 @@ func newScoresCommand() *cobra.Command {
 func newBedsCommand() *cobra.Command {
 	return newTableCommand(roster.SettingBeds, "the list of each ward's beds, from which the app counts those that are free", "beds",
 		surge.EmptyBedTable)
+}
+
+func newTestsCommand() *cobra.Command {
+	return newTableCommand(roster.SettingTests, "the tests that staff can request, with their units and critical limits", "tests",
+		labs.DefaultTable)
+}
+
+func newOrderSetsCommand() *cobra.Command {
+	return newTableCommand(roster.SettingOrderSets, "the sets of drugs that are given or ordered together", "order sets",
+		ordersets.EmptyTable)
 }
 
 func newReportItemsCommand() *cobra.Command {

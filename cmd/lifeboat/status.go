@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,8 +11,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/control"
 )
@@ -64,12 +65,13 @@ func (r statusReport) print(w io.Writer) error {
 	case r.Role.Standby != nil:
 		t.row("state\tstandby, %s, at %s", r.Role.Standby.State, r.Role.Standby.URL)
 		t.row("\t%s", r.Role.Standby.Advice)
+		printMove(t, r.Role)
 	case held != nil:
 		switch {
 		case r.Role.Revoked:
 			t.row("state\trevoked; it copies nothing more from %s, and phones refuse it", r.Role.Following)
 		case r.Role.Mirror:
-			t.row("state\tmirror; it copies %s, and never takes over", r.Role.Following)
+			t.row("state\tmirror; it copies %s, and never takes over", cmp.Or(r.Role.Following, "the site when that calls"))
 		default:
 			t.row("state\tspare; it follows %s, and takes over if that goes silent", r.Role.Following)
 		}
@@ -83,6 +85,12 @@ func (r statusReport) print(w io.Writer) error {
 		printRehearsals(t, r.Rehearsals)
 		r.printHolders(t)
 		r.printCarried(t)
+	}
+	if site := r.Role.Site; site != nil {
+		t.row("last contact\t%s", localTime(site.Last))
+	}
+	for _, call := range r.Role.Calls {
+		t.row("calls mirror\t%s; connected: %v; last contact: %s", call.URL, call.Connected, strings.TrimSuffix(localTime(call.LastContact)+"; "+call.Problem, "; "))
 	}
 	for _, warning := range r.Role.Warnings {
 		t.row("warning\t%s", warning)
@@ -105,12 +113,35 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("  with one phone\tat most %d", x.OnePhone)
 		t.row("  with two phones\tat most %d", x.TwoPhones)
 		t.row("  with a ward's phones\tat most %s", strings.TrimSuffix(fmt.Sprintf("%d (%s)", x.Ward, x.WorstWard), " ()"))
+		t.row("  with every hub\tat most %d", x.WithHubs)
+		t.row("  with every phone on shift\tat most %d", x.Shift)
 		t.row("  with all that are not connected\tat most %d", x.Away)
+		printCanLose(t, x)
 		if x.Uncounted > 0 {
 			t.row("  not counted\tcopies on %d phones that have not been heard lately", x.Uncounted)
 		}
 	}
 	return t.Flush()
+}
+
+// printCanLose has a row for each sort of record that the site has.
+func printCanLose(t table, x *server.Exposure) {
+	row := func(phones *int, records string) {
+		switch {
+		case phones == nil:
+		case *phones == 0:
+			t.row("  could lose\tno phone, for %s", records)
+		default:
+			t.row("  could lose\tany %d of %d phones, for %s", *phones, x.Phones, records)
+		}
+	}
+	if x.CanLose == nil {
+		row(x.NewestCanLose, "the records")
+	} else {
+		row(x.CanLose, "the older records")
+		row(x.NewestCanLose, "the newest records")
+	}
+	row(x.PicturesCanLose, "pictures")
 }
 
 func printPromise(t table, x *server.Exposure) {
@@ -161,6 +192,7 @@ func printRoom(t table, x *server.Exposure) {
 func (r statusReport) printHistory(t table) {
 	t.row("site\t%s", r.Site)
 	t.row("state\t%s", control.Describe(r.Standing))
+	printMove(t, r.Role)
 	if r.WaitingForPhones > 0 {
 		t.row("WAITING\tOpen the app on %s.", english.Plural(r.WaitingForPhones, "more phone", ""))
 	}
@@ -172,6 +204,9 @@ func (r statusReport) printHistory(t table) {
 	}
 	t.row("events\t%d", r.Events)
 	t.row("missing\t%d", r.Missing)
+	if p := r.Pictures; p.Held+p.Missing > 0 {
+		t.row("pictures\t%d held, of which %d are not yet safe; %d missing", p.Held, p.Unsafe, p.Missing)
+	}
 	t.row("fingerprint\t%s", r.Fingerprint)
 	if r.ForReview > 0 {
 		t.row("for review\t%d events of revoked phones or servers; see `lifeboat review`", r.ForReview)
@@ -235,11 +270,16 @@ func (r statusReport) printHolders(t table) {
 		case s.This:
 			note = ", this one"
 		case s.New:
-			note = ", NEW on " + s.Since.Format(time.DateOnly) + "; if nobody here started it, revoke it"
+			note = ", NEW on " + s.Since.Format(time.DateOnly) + "; name it with `lifeboat setting server` if it is yours, and otherwise revoke it"
 		}
 		stamped := "last term " + s.LastTerm
 		if s.LastTerm == "" {
 			stamped = "has never stamped"
+		}
+		if s.Name != "" {
+			stamped = s.Name + ", " + stamped
+		} else if s.Machine != "" {
+			stamped = s.Kind + " on " + s.Machine + ", " + stamped
 		}
 		t.row("server\t%s, %s%s", s.Key[:control.ShortKey], stamped, note)
 	}

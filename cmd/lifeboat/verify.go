@@ -107,6 +107,9 @@ func printMatch(cmd *cobra.Command, match *verify.Match) {
 	if match.Matches {
 		fmt.Fprintf(cmd.OutOrStdout(), "it matches checkpoint %s: all %d events are as they were signed for, and %d entries came later\n", match.Code, match.Events, match.Later)
 	}
+	if match.MissingPictures > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "of those events, %d are pictures that are missing, and have only their records\n", match.MissingPictures)
+	}
 }
 
 func mismatch(path string, match *verify.Match) error {

@@ -153,3 +153,30 @@ func TestAChartThatCannotFitSaysSoAndKeepsItsAllergies(t *testing.T) {
 		t.Errorf("the peak was %d, for %d records and allergies %v", peak, sum.Records, sum.Allergies)
 	}
 }
+
+func TestAnAbridgedChartKeepsTheResultsThatAreAwaited(t *testing.T) {
+	patient := event.Entity{Type: "patient", Key: "P"}
+	var whole []event.Entry
+	add := func(kind, body string) {
+		n := uint32(len(whole) + 1)
+		e := event.Entry{Position: event.Position{Term: 1, Seq: n}, Stamped: 1e9 + int64(n)}
+		e.ID, e.Kind, e.Body, e.Time, e.Entities = event.ID{Phone: 1, Boot: 1, Counter: n}, kind, []byte(body), e.Stamped*1000, []event.Entity{patient}
+		whole = append(whole, e)
+	}
+	add("register", `{"admit":true}`)
+	add("note", `{"text":"arrived"}`)
+	add("task", `{"task":"xray"}`)
+	add("lab_panel", `{"potassium":"7.5 mmol/L","critical":["potassium"]}`)
+	add("xray_report", fmt.Sprintf(`{"study":"Chest","request":%q}`, whole[2].ID))
+	for range 2000 {
+		add("note", `{"text":"resting"}`)
+	}
+	site, allowance := Site{}.Within(inPages(patient, whole, 100, new(0)), Need{Weight: 30_000, Lines: 5})
+	p, err := site.Patient("P")
+	if err != nil || allowance.Omitted(patient.Type) == 0 {
+		t.Fatalf("nothing was left out: %v", err)
+	}
+	if !slices.ContainsFunc(p.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertCritical }) || len(p.Open.Recorded) > 0 {
+		t.Errorf("its alerts are %v, and its open tasks %v", p.Alerts, p.Open.Recorded)
+	}
+}

@@ -15,7 +15,8 @@ import (
 // AmendingKinds are the records that change what else counts on a chart, or that say which key stands for it.
 // Stops and acknowledgements are among them, since a split takes a correction only where its target goes.
 // A referral's cover brings with it every copy and FHIR dose, since one can strike another as a repeat.
-var AmendingKinds = append([]string{record.KindCorrection, record.KindMerge, record.KindSplit, record.KindRegister, record.KindOrder, record.KindAcknowledge, record.KindReferralReceived}, record.CustodyKinds...)
+// An item's kind is among them, since one record ends another.
+var AmendingKinds = slices.Concat([]string{record.KindCorrection, record.KindMerge, record.KindSplit, record.KindRegister, record.KindOrder, record.KindAcknowledge, record.KindReferralReceived}, record.CustodyKinds, record.ListedKinds)
 
 // Amendments says what counts on the charts that are folded together: a family, a donation, or one chart of any other
 // type. It is for a reader of the whole history, who has each record and cannot keep the charts.
@@ -28,6 +29,7 @@ type Amendments struct {
 	followed map[event.ID]string         // and the key of each correction that went with one
 	wrong    map[event.ID]bool           // the records whose authors' clocks were wrong
 	replaced map[event.ID]record.History // the earlier versions of each FHIR dose
+	closed   map[event.ID]int64          // when each item was ended
 	versions int                         // the bytes in those
 	zone     *time.Location              // in which a date alone is read
 }
@@ -50,7 +52,7 @@ func (s Site) Amendments(entity event.Entity) (*Amendments, error) {
 
 // amendments gives a patient's family too.
 func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err error) {
-	a = &Amendments{charts: map[event.Entity]*amended{}, replaced: map[event.ID]record.History{}, zone: s.Zone}
+	a = &Amendments{charts: map[event.Entity]*amended{}, replaced: map[event.ID]record.History{}, closed: map[event.ID]int64{}, zone: s.Zone}
 	switch record.TypeOf(entity) {
 	case record.PatientType:
 		f, err = s.family(entity.Key)
@@ -89,6 +91,11 @@ func (a *Amendments) addFamily(s Site, f *family) error {
 				charts[p].struck[r.ID] = r.Struck
 			}
 			a.keepVersions(r)
+		}
+		for _, item := range p.Items() {
+			if item.Closer != nil {
+				a.closed[item.ID] = item.Closer.At()
+			}
 		}
 	}
 	for _, entity := range f.Chains {
@@ -134,7 +141,7 @@ func (a *Amendments) addChains(s Site, read record.Chains) {
 // Size is how many things it remembers.
 func (a *Amendments) Size() int {
 	const bytesEach = 60
-	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong) + a.versions/bytesEach
+	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong) + len(a.closed) + a.versions/bytesEach
 	for _, chart := range a.charts {
 		size += len(chart.struck) / len(a.charts) // merged keys share one
 	}
@@ -170,6 +177,9 @@ func (a *Amendments) Record(e *event.Entry) *record.Record {
 	r.Struck = a.charts[on] != nil && a.charts[on].struck[r.ID]
 	return r
 }
+
+// Closed gives when an item was ended, or zero if it is open.
+func (a *Amendments) Closed(item event.ID) int64 { return a.closed[item] }
 
 // KeyFor gives the key that stands for the patient or the bag that has a key.
 func (a *Amendments) KeyFor(entityType, key string) string {

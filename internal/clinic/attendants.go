@@ -2,11 +2,11 @@ package clinic
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
@@ -69,9 +69,20 @@ func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
 func (sum Summary) Concerns(s silence.Silence) bool {
 	a := sum.Attendants
 	wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
-	opened := func(chain event.Entity) bool { return s.Opened.Has(uint32(topics.Doses(chain))) }
-	return s.Ward == "" || wasThere || a.Anyone || a.AttendedBy(s.Phone, s.Knew) ||
-		s.Opened != "" && slices.ContainsFunc(sum.Chains, opened)
+	return s.Ward == "" || wasThere || a.Anyone || a.AttendedBy(s.Phone, s.Knew)
+}
+
+// ConcernsAny gives a function that is Concerns for any of some patients. It is quick to call for each phone of a site,
+// since most of those share a ward and a time.
+func ConcernsAny(patients []*Summary) func(silence.Silence) bool {
+	byPlace := map[silence.Silence]bool{}
+	return func(s silence.Silence) bool {
+		anyOfWard := silence.Silence{Ward: s.Ward, Knew: s.Knew - s.Knew%time.Minute.Milliseconds()}
+		if _, known := byPlace[anyOfWard]; !known {
+			byPlace[anyOfWard] = slices.ContainsFunc(patients, func(p *Summary) bool { return p.Concerns(anyOfWard) })
+		}
+		return byPlace[anyOfWard] || slices.ContainsFunc(patients, func(p *Summary) bool { return p.Attendants.AttendedBy(s.Phone, s.Knew) })
+	}
 }
 
 // Doubted gives the summary's drugs, allowing for what its holder may lack.

@@ -146,6 +146,9 @@ func (s Site) Basis(w event.Write) (basis event.Basis, err error) {
 			basis.Unstamped = append(basis.Unstamped, r.ID)
 		}
 	}
+	for _, r := range slices.Backward(latest) {
+		basis.Latest = append(basis.Latest, r.ID)
+	}
 	return basis, nil
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-
-	"lifeboat/internal/model/event"
 )
 
 // Board gives the patients now in a ward, or in any ward if it is empty, most urgent first.
@@ -25,12 +23,12 @@ func Board(all []Summary, ward string) []Summary {
 // OnBoard reports whether a board lists the patient under this key.
 func (sum Summary) OnBoard() bool { return sum.MergedInto == "" && sum.InCare() }
 
-// Rows gives the summaries of those who are in care, among a key's patient and everyone whose chart must be read with
-// theirs. It also gives the chains that it read. After six weeks nine patients in ten have left, and their drugs are not folded.
-func (s Site) Rows(key string) (rows []Summary, read []event.Entity, err error) {
-	f, err := s.family(key)
-	if err != nil {
-		return nil, nil, err
+// Rows gives the summaries of those who are in care. After six weeks nine patients in ten have left, and their drugs are not folded.
+// The site may know more of the wards, the drugs and what is missing than the one that read the family. Its reader is not used.
+func (f Family) Rows(s Site) (rows []Summary, err error) {
+	s.Read, s.Abridged = f.site.Read, f.site.Abridged
+	if f.family, err = f.under(s); err != nil {
+		return nil, err
 	}
 	for _, p := range f.people() {
 		if p.stays.Last().Discharge != nil && !s.inCare(p) {
@@ -38,11 +36,11 @@ func (s Site) Rows(key string) (rows []Summary, read []event.Entity, err error) 
 		}
 		sum, err := s.summarise(p.Survivor, p)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if sum.InCare() {
 			rows = append(rows, sum)
 		}
 	}
-	return rows, f.Chains, nil
+	return rows, nil
 }

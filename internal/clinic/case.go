@@ -20,13 +20,28 @@ type Case struct {
 	Namings []identity.Naming
 }
 
-// Cases folds a key's patient, and everyone whose chart must be read with theirs. It also gives the chains that it read.
-func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
+// A Family is a key's patient, and everyone whose chart must be read with theirs. Reading them is a third of a fold, so a
+// caller who wants both their cases and their rows does it once.
+type Family struct{ *family }
+
+// ReadFamily reads a key's family.
+func (s Site) ReadFamily(key string) (Family, error) {
 	f, err := s.family(key)
+	return Family{f}, err
+}
+
+// Cases folds a key's family. It also gives the chains that it read.
+func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
+	f, err := s.ReadFamily(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	namings := f.Namings()
+	return f.Cases(), f.Chains, nil
+}
+
+// Cases gives each patient who has a record.
+func (f Family) Cases() (cases []Case) {
+	s, namings := Site(f.site), f.Namings()
 	for _, p := range f.people() {
 		if len(p.History) == 0 {
 			continue
@@ -39,7 +54,7 @@ func (s Site) Cases(key string) (cases []Case, read []event.Entity, err error) {
 		}
 		cases = append(cases, c)
 	}
-	return cases, f.Chains, nil
+	return cases
 }
 
 // Wears reports whether a wristband, in any spelling, is one of the patient's.

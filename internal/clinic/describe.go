@@ -3,10 +3,13 @@ package clinic
 import (
 	"cmp"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/clinic/flowsheet"
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -14,7 +17,7 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// wordings puts each known kind in one line.
+// wordings puts in one line each kind whose descriptor does not, since its rules choose the words.
 var wordings = map[string]record.Describer{
 	record.KindRegister: func(r *record.Record) phrase.Phrase {
 		return phrase.Join(phrase.Colon, phrase.Say("register.title"), identity.Particulars(r))
@@ -24,22 +27,12 @@ var wordings = map[string]record.Describer{
 	record.KindReferral:         describeReferral,
 	record.KindReferralReceived: describeReceived,
 	record.KindSplit:            describeSplit,
-	record.KindVitals:           describeVitals,
 	record.KindOrder:            drugs.DescribeOrder,
 	record.KindDose:             drugs.DescribeDose,
-	record.KindSurgery:          describeSurgery,
 	record.KindAllergy:          drugs.DescribeAllergy,
 	record.KindTransfusion:      blood.Describe,
-	record.KindFluids:           flowsheet.DescribeFluids,
-	record.KindLabs:             flowsheet.DescribeLabs,
-	record.KindTriage: func(r *record.Record) phrase.Phrase {
-		return phrase.Join(" ", phrase.Say("record.triage"), phrase.Term("category", stays.Category(r)), phrase.Bracketed(r.Field("scheme")))
-	},
-	record.KindNote: func(r *record.Record) phrase.Phrase {
-		return cmp.Or(phrase.Plain(r.Field("text")), phrase.Say("record.note"))
-	},
-	record.KindRestrictedNote: describeRestricted,
-	record.KindMove:           func(r *record.Record) phrase.Phrase { return phrase.Capital(stays.PlaceInWords(r)) },
+	record.KindRestrictedNote:   describeRestricted,
+	record.KindMove:             func(r *record.Record) phrase.Phrase { return phrase.Capital(stays.PlaceInWords(r)) },
 	record.KindDischarge: func(r *record.Record) phrase.Phrase {
 		return phrase.Join(" ", phrase.Capital(stays.PlaceInWords(r)), phrase.Label("place.to", r.Field("to")))
 	},
@@ -47,6 +40,7 @@ var wordings = map[string]record.Describer{
 	record.KindBloodHandover: blood.Describe,
 	record.KindBloodReturn:   blood.Describe,
 	record.KindBloodDiscard:  blood.Describe,
+	record.KindBloodLabel:    func(r *record.Record) phrase.Phrase { return phrase.Label("blood.otherLabel", r.Field("label")) },
 	record.KindCorrection:    func(r *record.Record) phrase.Phrase { return withReason(phrase.Say("record.correction"), r) },
 	record.KindAcknowledge: func(r *record.Record) phrase.Phrase {
 		return cmp.Or(phrase.Label("record.decided", r.Field("decision")), phrase.Label("referral.declined", r.Field("declined")), phrase.Say("record.acknowledged"))
@@ -69,38 +63,35 @@ func describe(r *record.Record) phrase.Phrase {
 	if r.Missing {
 		return phrase.Capital(phrase.Say("record.missing", "kind", record.Noun(r.Kind)))
 	}
-	describe, ok := wordings[r.Kind]
-	if !ok {
+	describe := wordings[r.Kind]
+	if r.Descriptor().Line != nil {
+		describe = describePlain
+	}
+	if r.Answered() {
+		describe = (*record.Record).AnswersInWords
+	}
+	if describe == nil || r.Descriptor().List != nil && !r.InOwnFields() {
 		return phrase.Join(". ", describeOther(r), r.Field("note"))
 	}
 	doubts := doubtsOf(r)
 	if drugs.GivenAhead(r) {
 		doubts = append(doubts, phrase.Say("doubt.datedAhead"))
 	}
-	return phrase.Join(". ", describe(r), stays.TicksInWords(r), unread(r), phrase.Label("doubt.check", phrase.List(phrase.Semicolon, doubts)), r.Field("note"))
+	return phrase.Join(". ", describe(r), criticalInWords(r), stays.TicksInWords(r), unread(r), phrase.Label("doubt.check", phrase.List(phrase.Semicolon, doubts)),
+		finding.Reasons(r), r.Field("note"))
 }
 
-// ProcedureOf is what an operation was, in the app's field or in FHIR's.
-func ProcedureOf(r *record.Record) string {
-	return cmp.Or(r.Field("procedure"), record.ConceptText(r.Get("code")))
-}
-
-func describeSurgery(r *record.Record) phrase.Phrase {
-	back, timed := r.Moment("return_at")
-	title := phrase.Say("surgery.title")
-	if r.Field("addendum_to") != "" {
-		title = phrase.Say("surgery.addendum")
+func describePlain(r *record.Record) phrase.Phrase {
+	d := r.Descriptor()
+	if !d.Line.Others {
+		return r.Line(d)
 	}
-	return phrase.Join(phrase.Colon, title, phrase.Join(phrase.Semicolon,
-		phrase.Join(" ", ProcedureOf(r), phrase.Bracketed(phrase.Term("side", r.Field("side"))), phrase.Bracketed(r.Unfinished())),
-		phrase.Label("record.indication", r.Field("indication")),
-		r.Period(),
-		phrase.Label("surgery.findings", r.Field("findings")),
-		phrase.Label("surgery.bloodLoss", r.Quantity("blood_loss_ml")),
-		phrase.Label("surgery.packsLeft", r.Field("packs_left")),
-		phrase.Label("surgery.plannedReturn", phrase.Join(phrase.Comma, r.Field("planned_return"), phrase.When(timed, r.Zoned(back)))),
-		phrase.Label("surgery.anaesthesia", r.Field("anaesthesia")),
-		phrase.Label("surgery.team", r.Field("team"))))
+	return phrase.Join(phrase.Comma, r.Line(d), otherFields(r, func(name string, _ gjson.Result) bool { return d.Field(name) != nil || isMark(name) }))
+}
+
+// ProcedureOf is what an operation was.
+func ProcedureOf(r *record.Record) string {
+	return r.Value(kinds.Of(record.KindSurgery).Field("procedure"))
 }
 
 // Timeline gives the records of an entity of any type, with corrections applied.

@@ -47,7 +47,7 @@ func TestASlipInTheProductCodeIsStillTheSameBag(t *testing.T) {
 		s.Offline(3)
 		s.Write(1, redCells, "blood_receive", `{"group":"A+","product":"red_cells"}`)
 		check, _ := site(s).Blood().CheckTransfusion(slip, "O+", s.Now.UnixMilli())
-		mentions(t, slip, english.Each(check.Warnings), "Not compatible")
+		mentions(t, slip, english.Each(check.Findings.Texts()), "Not compatible")
 
 		s.Write(2, "P "+slip, "transfusion", `{}`)
 		equal(t, slip+": the real bag", unitAs(t, s, redCells).Fate, "transfused")
@@ -94,7 +94,7 @@ func TestALabelThatFitsTwoBagsPutsBothInDoubt(t *testing.T) {
 	s.Write(1, "P", "register", `{"blood_group":"A+"}`)
 	equal(t, "a code cut short", unitAs(t, s, donation+"-E07").SameAs, plasma)
 	check, _ := site(s).Blood().CheckTransfusion(donation, "A+", 0)
-	mentions(t, "no code", english.Each(check.Warnings), "If it is "+plasma+": Not compatible")
+	mentions(t, "no code", english.Each(check.Findings.Texts()), "If it is "+plasma+": Not compatible")
 
 	s.Write(1, "P "+donation, "transfusion", `{}`)
 	equal(t, "the label's alerts", openKinds(unitAs(t, s, donation).Alerts), []string{"label"})
@@ -158,8 +158,8 @@ func TestWarningsAtTheFridge(t *testing.T) {
 	s.Write(1, "G1", "blood_receive", `{"expires":"2026-03-01"}`)
 	s.Write(1, "G1", "blood_handover", `{}`)
 	after := func(d time.Duration) int64 { return s.Now.Add(d).UnixMilli() }
-	equal(t, "on its last day", english.Each(unit(t, s).ReturnWarnings(after(0))), []string{})
-	mentions(t, "too warm", english.Each(unit(t, s).ReturnWarnings(after(time.Hour))), "should not go back")
+	equal(t, "on its last day", english.Each(unit(t, s).CheckMovement("blood_return", after(0)).Texts()), []string{})
+	mentions(t, "too warm", english.Each(unit(t, s).CheckMovement("blood_return", after(time.Hour)).Texts()), "should not go back")
 	s.Write(1, "G1", "blood_return", `{}`)
 	equal(t, "available until midnight", unit(t, s).Available(after(21*time.Hour)), true)
 	equal(t, "and after it", english.Each(unit(t, s).Cautions(after(22*time.Hour))), []string{"This unit has expired."})

@@ -16,11 +16,11 @@ import (
 func warningsAt(t *testing.T, at clinic.Site, s *clinictest.Story, kind, body string, args ...any) string {
 	t.Helper()
 	draft := event.Write{Entities: []event.Entity{clinictest.Entity("P")}, Kind: kind, Body: fmt.Appendf(nil, body, args...)}
-	warnings, err := at.Warnings(draft, s.Now.UnixMilli())
+	warnings, err := at.Check(draft, s.Now.UnixMilli())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return strings.Join(english.Each(warnings), " ")
+	return strings.Join(english.Each(warnings.Texts()), " ")
 }
 
 func warnings(t *testing.T, s *clinictest.Story, kind, body string, args ...any) string {
@@ -128,6 +128,9 @@ func TestADoseThatNamesNoOrderCountsAgainstTheOneThatFits(t *testing.T) {
 		}
 		s.Write(2, "P", "drug_dose", "%s", c.dose)
 		p := patient(t, s, "P")
+		for i := range due {
+			due[i].Order, due[i].Slot = p.Orders[0].ID, p.Orders[0].Due
+		}
 		equal(t, name, []any{p.Orders[0].LastDose != 0, p.Orders[0].Open(), p.Due}, []any{c.given, c.open, due})
 	}
 }

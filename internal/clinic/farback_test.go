@@ -5,7 +5,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -42,8 +41,14 @@ func TestAnotherLeadersReadingIsInDoubtHoweverManyTermsFollowIt(t *testing.T) {
 	s.Write(2, "P", "vitals", `{"systolic":125}`)
 	s.Entries[len(s.Entries)-1].Seen.All = newest
 
-	unheard := func(event.Term) []event.Term { return []event.Term{s.Entries[0].Position.Term} }
-	p, _ := clinic.Site{Read: s.Read, Unheard: unheard}.Patient("P")
-	equal(t, "alerts where the leaders had not met", alertKinds(p), []string{"order"})
-	knownbug.Expect(t, "R29", len(patient(t, s, "P").Alerts) > 0, "where the newer had heard of the older's term, only clocks decide")
+	older, newer := s.Entries[0].Position, s.Entries[len(s.Entries)-1].Position
+	alertsIf := func(u event.Unheard) []string {
+		p, _ := clinic.Site{Read: s.Read, Unheard: func(event.Term) []event.Unheard { return []event.Unheard{u} }}.Patient("P")
+		return alertKinds(p)
+	}
+	equal(t, "alerts where the leaders had not met", alertsIf(event.UnheardTerm(older.Term)), []string{"order"})
+	equal(t, "alerts where the reading came to light later", alertsIf(event.Unheard{Of: older.Span(), Until: newer.Seq}), []string{"order"})
+	equal(t, "alerts where it came in time", len(alertsIf(event.Unheard{Of: older.Span(), Until: newer.Seq - 1})), 0)
+	older.Seq++
+	equal(t, "alerts where only its term's next entry came late", len(alertsIf(event.Unheard{Of: older.Span(), Until: newer.Seq})), 0)
 }

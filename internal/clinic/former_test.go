@@ -11,7 +11,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/core/order"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 )
 

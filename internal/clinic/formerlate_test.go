@@ -9,8 +9,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/order"
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
@@ -114,12 +113,10 @@ func TestChartsKeepTheirOrderIfALaterStretchIsImportedFirst(t *testing.T) {
 }
 
 // Release 0.6.0's export has no link, so the chart can only raise an alert.
-func TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt(t *testing.T) {
+func TestALateRecordThatOnlyItsClockShowsToBeLateRaisesAnAlert(t *testing.T) {
 	s := lateGreen(true)
-	want := timelineOf(s)
 	importAsNew(s, func(seq uint32) bool { return seq <= 3 })
-	got := timelineOf(s)
-	knownbug.Expect(t, "N362", slices.Equal(got, want), "the order was %v and is %v", want, got)
+	equal(t, "alerts, of the triage and of the place", alertKinds(patient(t, s, "P")), []string{"order", "order"})
 }
 
 func TestALateHandoverOrOrderIsNeverCurrentWithNoAlertAfterAnOldImport(t *testing.T) {

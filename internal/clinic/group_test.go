@@ -38,7 +38,7 @@ func TestAGroupNeverPassesForCompatibleUnread(t *testing.T) {
 		s := clinictest.New()
 		s.Write(1, "P", "register", `{"blood_group":%q}`, c.patient)
 		s.Write(1, "G1", "blood_receive", `{"group":%q}`, c.unit)
-		said := english.Each(unit(t, s).Warnings(c.patient, 0))
+		said := english.Each(unit(t, s).CheckGiving(c.patient, 0).Texts())
 		s.Write(1, "P G1", "transfusion", `{}`)
 		p := patient(t, s, "P")
 		for _, a := range p.Alerts {

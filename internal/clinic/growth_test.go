@@ -83,7 +83,7 @@ var heavyCharts = map[string]func(s *clinictest.Story, n int){
 		s.Write(1, "P "+redCells, "transfusion", `{}`)
 	},
 	"merged wristbands": func(s *clinictest.Story, n int) {
-		for i := range n / 8 {
+		for i := range n / 4 { // with fewer, record.Reach rightly allows the long chart over 80 times the short one's work
 			s.Write(event.PhoneID(1+i%100), fmt.Sprint("Q", i), "register", `{"ward":"1"}`)
 			s.Write(event.PhoneID(1+i%100), fmt.Sprint("Q", i), "triage", `{"category":"red"}`)
 			s.Write(1, fmt.Sprint("Q", i, " P"), "merge", `{"into":"P"}`)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
@@ -36,12 +37,50 @@ func (Care) HasSpellings(entity event.Entity) bool {
 
 // Routine implements census.Care.
 func (Care) Routine(kind string) bool {
-	return slices.Contains([]string{record.KindVitals, record.KindNote, record.KindDose, record.KindOrder, record.KindSurgery, record.KindAllergy}, record.KindOf(kind))
+	return record.DescriptorOf(kind).Is(kinds.Routine)
+}
+
+// Bearing implements census.Care.
+func (Care) Bearing(entity event.Entity, e *event.Entry) census.Bearing {
+	kind := record.KindOf(e.Kind)
+	switch record.TypeOf(entity) {
+	case record.UnitType:
+		return census.Bearing{Listed: true, Begins: kind == record.KindBloodReceive, Anywhere: true}
+	case record.PatientType:
+	default:
+		return census.Bearing{}
+	}
+	b := census.Bearing{Listed: true, Begins: kind == record.KindRegister, Ends: kind == record.KindDischarge}
+	r := record.NewRecord(e)
+	b.TimeInDoubt = clockProvesNothing(r) || b.Ends && !datedWhenWritten(r)
+	switch kind {
+	case record.KindRegister, record.KindMove:
+		if b.Anywhere = e.Body == nil; !b.Anywhere {
+			b.Ward = stays.PlaceOf(r).Ward
+		}
+		stay := r.Field("stay")
+		b.Arrives = b.Begins && b.Ward != "" && (stay == "" || stay == stays.New) && !b.TimeInDoubt && datedWhenWritten(r)
+		b.AuthorsWard = b.Begins || b.Ward == "" // the ward that a registration names may have no phones
+	case record.KindCorrection, record.KindMerge, record.KindSplit, record.KindFiling:
+		b.Anywhere = true
+	}
+	return b
+}
+
+// clockProvesNothing is true of any record whose clock a fold might doubt. One that seems slow to arrive, though its author
+// had heard from the server that stamped it, may have a slow clock.
+func clockProvesNothing(r *record.Record) bool {
+	seemsSlow := r.SlowToArrive() && r.Entry.Seen.Last().Term >= r.Position.Term
+	return r.Entry.Fields.WrittenWhile(event.ClockUnchecked) || r.ClockJumped() || seemsSlow
+}
+
+func datedWhenWritten(r *record.Record) bool {
+	return !r.Missing && !r.DoneEarlier() && !r.DatedAhead()
 }
 
 // Essential implements census.Care. Releases up to 0.5.0 marked no move, and an early chart does not wait for the pages of theirs.
 func (Care) Essential(kind string) bool {
-	return slices.Contains(record.EssentialKinds, record.KindOf(kind)) && record.KindOf(kind) != record.KindMove
+	return record.DescriptorOf(kind).Keep == kinds.Essential && record.KindOf(kind) != record.KindMove
 }
 
 // Edition implements census.Care. Releases up to 0.5.0 went by each entry's mark alone.
@@ -49,8 +88,8 @@ func (Care) Edition() int { return 1 }
 
 // Attachment implements census.Care.
 func (Care) Attachment(kind string) bool {
-	_, known := record.KnownKinds[record.KindOf(kind)]
-	return !known || record.KindOf(kind) == record.KindNote || record.KindOf(kind) == record.KindRestrictedNote
+	d := record.DescriptorOf(kind)
+	return d.Keep == kinds.Loose || d.Is(kinds.Bulky)
 }
 
 type judge struct {
@@ -68,6 +107,9 @@ func (j *judge) Use(entity event.Entity, history census.History) (_ census.Use, 
 		return found
 	}
 	site := Site{Kin: kin, Ward: history.Ward, Staffed: stays.Among(history.Wards), Copied: history.Copied, Unheard: history.Unheard}
+	if history.Depth != nil {
+		site.MayLack = func(chain event.Entity) bool { return history.Depth(chain) == census.Lacking }
+	}
 	if j.zoneNamed != nil {
 		site.Zone = j.zoneNamed(history.Zone)
 	}
@@ -107,7 +149,9 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 
 func (s Site) useOfUnit(key string) (use census.Use, err error) {
 	units, err := s.Blood().Donation(key)
+	use.Dormant = true
 	for _, u := range units {
+		use.Dormant = use.Dormant && !u.InStock() && len(u.MaybeUsed) == 0
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains
 		}

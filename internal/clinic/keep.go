@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -16,10 +17,16 @@ func Amends(e *event.Event) bool {
 	return kind == record.KindCorrection || kind == record.KindSplit || kind == record.KindDose && record.Draft(kind, e.Body).NotDone()
 }
 
+// Amends implements census.Care.
+func (Care) Amends(e *event.Event) bool { return Amends(e) }
+
 // Keep implements census.Care. A ward's own chart loses only old observations, so that it folds to the same state as
 // the whole one. Another ward's loses them all, and the drugs that are finished with.
 func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool {
 	keep := make([]bool, len(history))
+	if entity.Type == record.PictureType && recent == 0 { // so an app can learn from the tally whether a picture has come, without being sent it
+		return keep
+	}
 	observations := 0
 	for i := range slices.Backward(history) {
 		e := &history[i]
@@ -56,10 +63,10 @@ func keepEvidence(history []event.Entry, keep []bool) {
 // keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs. It also marks
 // those that phones passed to each other with no server, whose edges show what came before a discharge.
 func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
-	if !slices.ContainsFunc(history, func(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindDischarge }) {
+	if !slices.ContainsFunc(history, isDischarge) {
 		return
 	}
-	p := alone(entity, history)
+	p, _ := siteOf(entity, history).Find(entity.Key) // reading cannot fail
 	needed := map[event.ID]bool{}
 	for _, stay := range p.Stays {
 		needed[stay.ID] = true
@@ -74,6 +81,8 @@ func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
 	}
 }
 
+func isDischarge(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindDischarge }
+
 // Lapses implements census.Care.
 func (Care) Lapses(entity event.Entity, kind string) bool {
 	return record.TypeOf(entity) == record.PatientType && record.Observation(kind)
@@ -87,13 +96,18 @@ func (Care) Abridger(entity event.Entity, recent int) event.Thinner {
 
 // alone folds one chain as if no other existed.
 func alone(entity event.Entity, history []event.Entry) *Patient {
-	p, _ := Site{Read: func(other event.Entity) ([]event.Entry, error) { // reading cannot fail
+	p, _ := siteOf(entity, history).Patient(entity.Key) // reading cannot fail
+	return p
+}
+
+// siteOf has one patient's chain, and no other.
+func siteOf(entity event.Entity, history []event.Entry) Site {
+	return Site{Read: func(other event.Entity) ([]event.Entry, error) {
 		if other.Key != entity.Key || record.TypeOf(other) != record.PatientType {
 			return nil, nil
 		}
 		return history, nil
-	}}.Patient(entity.Key)
-	return p
+	}}
 }
 
 // datedByDay reports whether an entry's time of care is a date alone. Its order among the others then depends on the
@@ -172,6 +186,11 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 	for _, o := range p.Orders {
 		finished[o.ID] = !o.Open() && !o.Lapsed // correcting a discharge opens those again
 	}
+	for _, d := range p.Doses {
+		if d.Drug == "" { // only its order says which drug was given
+			finished[d.Order] = false
+		}
+	}
 	for _, r := range record.History(p.Timeline).Of(record.KindOrder) {
 		if finished[r.Ref("stop")] {
 			finished[r.ID] = true
@@ -200,6 +219,11 @@ func finishedDrugs(p *Patient) map[event.ID]bool {
 	}
 	for _, d := range last {
 		finished[d.ID] = false
+	}
+	for _, answer := range finding.AnswersIn(record.History(p.Timeline).Of(record.KindDose)...) {
+		if answer.Cause != "" && !finished[drugs.OrderOf(answer.Record)] { // it covers the order's later doses
+			finished[answer.Record.ID] = false
+		}
 	}
 	for _, o := range openOrders(p) {
 		if o.Withheld != nil {

@@ -7,8 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/core/order"
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 )
 
@@ -52,7 +51,7 @@ func (c lateStamp) fault() string {
 		s.Entries[0].NoteOvertaken(s.Entries[1].Listed())
 		order.Arrange(s.Entries[:1])
 	}
-	p, _ := clinic.Site{Read: s.Read, Kin: s.SiteKin()}.Patient("P-1")
+	p, _ := clinic.Site{Read: s.Read, Kin: s.SiteKin(), Relink: order.Relink}.Patient("P-1")
 	var listed []event.ID
 	for _, r := range p.Timeline {
 		listed = append(listed, r.ID)
@@ -85,7 +84,15 @@ func TestAnAppPlacesALateRecordThatIsAloneInItsChain(t *testing.T) {
 	}
 }
 
-func TestAnAppPlacesALateRecordThatRelease060Stamped(t *testing.T) {
-	fault := lateStamp{kind: "triage", key: "P1", onApp: true, restarts: true, linkElsewhere: true}.fault()
-	knownbug.Expect(t, "N329", fault == "", "%s", fault)
+// Release 0.6.0 put no note on it, and the link is on a chart that the app lacks. Only a server can place it.
+func TestAnAppRaisesALateRecordThatRelease060Stamped(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P-1", "triage", `{"category":"red"}`)
+	s.Write(1, "P1", "triage", `{"category":"yellow"}`)
+	later, late := &s.Entries[0], &s.Entries[1]
+	later.ID, late.ID = event.ID{Phone: 1, Boot: 8, Counter: 2}, event.ID{Phone: 1, Boot: 9, Counter: 1}
+	late.Time, late.Stamped, late.Seen = later.Time-60_000, later.Stamped+60, event.Seen{}
+	if p, _ := (clinic.Site{Read: s.Read, Kin: s.SiteKin(), Relink: order.Relink}).Patient("P-1"); len(p.Alerts) == 0 {
+		t.Errorf("it is %s, with no alert", p.Triage.Category)
+	}
 }

@@ -25,23 +25,26 @@ func (p person) worstOrder(ordered record.History) (worst, deciding record.Histo
 		return ordered, nil
 	}
 	table, who := earlywarning.TableOf(p.family.site.Scores), p.Details(p.stays)
-	level := func(vitals record.History) int {
-		return slices.Index([]earlywarning.Level{earlywarning.Medium, earlywarning.High}, table.Score(who, earlywarning.Latest(vitals)).Level)
+	type flag struct{ level, points int }
+	flagOf := func(vitals record.History) flag {
+		score := table.Score(who, earlywarning.Latest(vitals))
+		return flag{slices.Index([]earlywarning.Level{earlywarning.Medium, earlywarning.High}, score.Level), score.Points}
 	}
-	points := func(vitals record.History) int { return table.Score(who, earlywarning.Latest(vitals)).Points }
-	worst = ordered
+	first := flagOf(ordered)
+	worst, highest := ordered, first
 	var moved record.History
 	for _, r := range slices.Backward(record.Tail(doubtful, mostMisdatedSets)) { // one cannot pass its phone's next
 		for _, other := range p.Knowledge.OtherOrders(worst, r) {
-			switch rise := level(other) - level(worst); {
-			case rise > 0 || rise == 0 && points(other) > points(worst): // two sets may add up to a flag
-				worst, moved = other, append(moved, r)
+			tried := flagOf(other)
+			switch rise := tried.level - highest.level; {
+			case rise > 0 || rise == 0 && tried.points > highest.points: // two sets may add up to a flag
+				worst, highest, moved = other, tried, append(moved, r)
 			case rise < 0:
 				deciding = append(deciding, r)
 			}
 		}
 	}
-	if level(worst) == level(ordered) {
+	if highest.level == first.level {
 		return ordered, deciding
 	}
 	return worst, append(deciding, moved...)
@@ -52,11 +55,14 @@ func (p person) raiseMisdated(in *record.Inbox, sum Summary, list *drugs.List) {
 	if sum.Discharged != "" || !slices.ContainsFunc(p.History, (*record.Record).OrderInDoubt) {
 		return
 	}
-	_, deciding := p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
-	doses := list.Misdated()
+	deciding := p.orderedVitals().deciding
+	doses := map[*record.Record]bool{}
+	for _, r := range list.Misdated() {
+		doses[r] = true
+	}
 	for _, r := range p.History {
 		opens := func(t tasks.Task) bool { return t.Record == r.ID }
-		if slices.Contains(deciding, r) || r.TimeInDoubt() && (slices.Contains(doses, r) || slices.ContainsFunc(sum.Open.Recorded, opens)) {
+		if slices.Contains(deciding, r) || r.TimeInDoubt() && (doses[r] || slices.ContainsFunc(sum.Open.Recorded, opens)) {
 			in.RaiseMisdated(r, Describe)
 		}
 	}

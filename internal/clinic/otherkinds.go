@@ -1,12 +1,12 @@
 package clinic
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -21,29 +21,31 @@ var unsaidFields = []string{"at", "by", "recorder", "note", "stay"}
 // describeOther puts in words a record of a kind that the fold does not know, such as a laboratory's result.
 func describeOther(r *record.Record) phrase.Phrase {
 	gist := r.Field(gistFields...)
+	isGist := func(_ string, value gjson.Result) bool { return gist != "" && record.Text(value) == gist }
 	switch {
 	case r.Field("resourceType") != "":
-		parts := []string{words.Joined(" ", cmp.Or(gist, record.ConceptText(r.Get("code"))), fhirValue(gjson.ParseBytes(r.Body)))}
-		for _, component := range record.Head(r.Get("component").Array(), mostFieldsSaid) {
-			parts = append(parts, words.Joined(" ", record.ConceptText(component.Get("code")), fhirValue(component)))
-		}
-		gist = words.Joined(", ", append(parts, r.Field("conclusion"))...)
+		gist = r.Field(fhir.Finding)
 	case r.Field("picture") == "": // a photo's other fields only say where its picture is
-		gist = words.Joined(", ", words.Joined(" ", gist, fhirValue(gjson.ParseBytes(r.Body))), otherFields(r, gist))
+		gist = words.Joined(", ", words.Joined(" ", gist, fhir.Value(r.Get)), otherFields(r, isGist))
 	}
 	return phrase.Join(phrase.Colon, phrase.Capital(phrase.Term("kind", words.Spaced(r.Kind))), gist)
 }
 
+// isMark reports whether a field is one that the app or a referral adds to whatever staff have filled in.
+func isMark(name string) bool {
+	return name == "answers" || name == "phone_ward" || strings.HasPrefix(name, "referred_") || strings.HasPrefix(name, "report_items")
+}
+
 const mostFieldsSaid = 16
 
-// otherFields gives the names and values of a body's first fields, but for the one that gave its gist.
-func otherFields(r *record.Record, gist string) string {
+// otherFields gives the names and values of a body's first fields, but for those that its line has already.
+func otherFields(r *record.Record, onLine func(name string, value gjson.Result) bool) string {
 	const longest = 1000 // bytes; a longer value is a scan or the like
 	var parts []string
 	gjson.ParseBytes(r.Body).ForEach(func(name, value gjson.Result) bool {
 		said := slices.Contains(unsaidFields, name.Str) || strings.HasPrefix(name.Str, "value") && name.Str != "value" && value.IsObject()
 		switch {
-		case said || len(value.Raw) > longest || gist != "" && record.Text(value) == gist || record.AsWritten(value) == "":
+		case said || len(value.Raw) > longest || onLine(name.Str, value) || record.AsWritten(value) == "":
 		case len(parts) == mostFieldsSaid:
 			parts = append(parts, "…")
 			return false
@@ -53,11 +55,4 @@ func otherFields(r *record.Record, gist string) string {
 		return true
 	})
 	return words.Joined(", ", parts...)
-}
-
-// fhirValue gives the value of an Observation, or of one of its components.
-func fhirValue(v gjson.Result) string {
-	text := func(path string) string { return record.Text(v.Get(path)) }
-	quantity := words.Joined(" ", text("valueQuantity.comparator")+text("valueQuantity.value"), text("valueQuantity.unit"))
-	return cmp.Or(quantity, record.ConceptText(v.Get("valueCodeableConcept")), text("valueString"), text("valueInteger"), text("valueBoolean"))
 }

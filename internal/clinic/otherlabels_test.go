@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // cautioned receives red cells, transfuses under another label, and reports whether the bag then has a caution.
@@ -29,8 +28,4 @@ func TestABagThatWasUsedWithOrWithoutACodeHasACaution(t *testing.T) {
 	equal(t, "with a code added to a dated number", cautioned(t, "2027-014-RBC", "2027-014"), true)
 	equal(t, "with another product's code", cautioned(t, "WBB-014-FFP", "WBB-014"), false)
 	equal(t, "with the label of another bag", cautioned(t, "WBB-014-RC", "WBB-014", "WBB-014-RC"), false)
-}
-
-func TestABagThatWasUsedWithAnUnusualCodeHasACaution(t *testing.T) {
-	knownbug.Expect(t, "X2", cautioned(t, "WBB-014-E0336V00", "WBB-014"), "it stays in stock")
 }

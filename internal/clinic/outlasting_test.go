@@ -29,7 +29,7 @@ func TestATourniquetAndPacksOutlastAStay(t *testing.T) {
 	equal(t, "after Done", open(), []string{"packs"})
 
 	home := event.Write{Entities: []event.Entity{clinictest.Entity("P-1")}, Kind: "discharge", Body: []byte(`{"outcome":"home"}`)}
-	if warned, err := site(s).Warnings(home, s.Now.UnixMilli()); err != nil || len(warned) != 1 {
+	if warned, err := site(s).Check(home, s.Now.UnixMilli()); err != nil || len(warned) != 1 {
 		t.Errorf("going home with packs in draws %v, %v", warned, err)
 	}
 }

@@ -25,6 +25,10 @@ type Patient struct {
 	LastStay *stays.Stay `json:"-"`
 	// VitalsInOrder are that stay's sets of vital signs, in order of care.
 	VitalsInOrder record.History `json:"-"`
+	// FluidsInDoubt are the records of fluids that may be in the wrong stay.
+	FluidsInDoubt record.History `json:"-"`
+	// Offers are the referred orders that nobody here has decided about.
+	Offers []OpenOffer `json:"-"`
 	// Courses are the doses that were given, by drug.
 	Courses []drugs.Course `json:"-"`
 }
@@ -53,6 +57,8 @@ func (s Site) Patient(key string) (*Patient, error) {
 	}
 	vitals := who.vitals()
 	p.VitalsInOrder = vitals
+	p.FluidsInDoubt = who.stays.FluidsInDoubt()
+	p.Offers = who.undecided(list)
 	p.Signs = signs(vitals)
 	if len(vitals) > 0 {
 		p.Vitals = s.Describe(vitals[len(vitals)-1:])[0]

@@ -17,6 +17,7 @@ type family struct {
 	stays     map[*identity.Person]*stays.Chart
 	site      record.Site
 	drugTable *drugs.Table
+	vitals    map[*identity.Person]orderedVitals // those that have been asked for
 }
 
 // A person is one patient of a family.
@@ -28,10 +29,6 @@ type person struct {
 
 // family reads a patient's chains, and every chain that a merge or a split ties to them.
 func (s Site) family(key string) (*family, error) {
-	table, err := drugs.ParseTable(s.Drugs, s.DrugClasses)
-	if err != nil {
-		return nil, err
-	}
 	people, err := identity.Read(record.Site(s), key)
 	if err == nil && s.allowance().ReadAgain(people) {
 		people, err = identity.Read(record.Site(s), key)
@@ -39,7 +36,7 @@ func (s Site) family(key string) (*family, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &family{Family: people, stays: map[*identity.Person]*stays.Chart{}, site: record.Site(s), drugTable: table}
+	f := &family{Family: people, stays: map[*identity.Person]*stays.Chart{}}
 	for _, p := range f.People {
 		f.stays[p] = stays.File(p.History, p.Knowledge)
 	}
@@ -47,7 +44,16 @@ func (s Site) family(key string) (*family, error) {
 		s.allowance().StopAssuming()
 		return s.family(key)
 	}
-	return f, nil
+	return f.under(s)
+}
+
+// under gives the same records, to be folded by what a site knows.
+func (f *family) under(s Site) (*family, error) {
+	table, err := drugs.ParseTable(s.Drugs, s.DrugClasses)
+	if err != nil {
+		return nil, err
+	}
+	return &family{Family: f.Family, stays: f.stays, site: record.Site(s), drugTable: table, vitals: map[*identity.Person]orderedVitals{}}, nil
 }
 
 // plainlyLeft reports whether the family is one wristband, whose only discharge has ended its only stay beyond doubt.

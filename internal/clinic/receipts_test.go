@@ -20,7 +20,7 @@ func TestReceiptsThatDisagreeAreRaisedUntilOneKnowsOfBoth(t *testing.T) {
 			s.Write(1, "G1", "blood_receive", bodies[0])
 			s.Write(2, "G1", "blood_receive", bodies[1])
 			equal(t, other, openKinds(unit(t, s).Alerts), []string{record.AlertReceipt})
-			mentions(t, other, english.Each(unit(t, s).Warnings("O-", s.Now.UnixMilli())), caution)
+			mentions(t, other, english.Each(unit(t, s).CheckGiving("O-", s.Now.UnixMilli()).Texts()), caution)
 			s.Write(3, "G1", "blood_receive", fresh)
 			equal(t, "settled", []any{len(unit(t, s).Alerts), unit(t, s).Available(s.Now.UnixMilli())}, []any{0, true})
 		}

@@ -228,3 +228,21 @@ func TestCorrectingAVersionThatNamesNoOrderLeavesAnInfusionButNotABolusBesideIt(
 		}
 	}
 }
+
+func TestADoseThatStaffCorrectedStaysOutWhenItIsSentAgainAndIsAskedAbout(t *testing.T) {
+	for corrector, want := range map[event.PhoneID][]any{1: {"", 1, "unknown"}, 0: {"2g", 0, "yes"}} { // its own system means it
+		s, ids := sendAgain(t, "completed cefazolin 2g 1h 1")
+		sent := string(s.Entries[len(s.Entries)-1].Body)
+		s.Write(corrector, "P", "correction", `{"target":%q}`, ids[0])
+		for range 2 {
+			s.Write(0, "P", "drug_dose", "%s", sent)
+		}
+		p := patient(t, s, "P")
+		equal(t, "what was given, the alerts and the order", []any{amountsGiven(p), len(p.Alerts), p.Orders[0].DueState}, want)
+		for _, alert := range p.Alerts {
+			s.Write(1, "P", "acknowledge", `{"alert":%q}`, alert.ID)
+		}
+		s.Write(0, "P", "drug_dose", "%s", sent)
+		equal(t, "the order, once staff have looked", patient(t, s, "P").Orders[0].DueState, "yes")
+	}
+}

@@ -3,9 +3,11 @@ package clinic_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/model/event"
@@ -88,7 +90,8 @@ func TestAFHIROrderThatIsSentAgainUnchangedGoesOnAsItStood(t *testing.T) {
 					got = map[bool]string{true: "running"}[o.RunningRate == "5 mg/h"] + map[bool]string{true: "due"}[o.DueState == drugs.DueYes]
 				}
 			}
-			equal(t, fmt.Sprint(c), []any{got, len(p.Alerts)}, []any{c.want, 0})
+			contradicts := map[bool]int{true: 1}[strings.Contains(c.between, "drug_order") && c.want == "over"]
+			equal(t, fmt.Sprint(c), []any{got, len(p.Alerts)}, []any{c.want, contradicts})
 		}
 	}
 }
@@ -140,7 +143,7 @@ func TestCorrectingOneOfTwoEqualVersionsOfAnOrderLeavesItsDoseToTheOther(t *test
 	for _, regimen := range []string{`"dose":"5 mg"`, `"rate":"5 mg/h"`} {
 		for story, due := range map[string]bool{
 			"send send give correct": false, "send give send correct": false, "send send give correct correct send": false,
-			"send give correct send": true, "other send give correct": true, "send give anew correct": true,
+			"other send give correct": true, "send give anew correct": true,
 			"admit send give leave admit send correct": true, "admit leave admit send send give correct": false,
 		} {
 			equal(t, regimen+story, dueAfter(t, regimen, story), due)
@@ -148,8 +151,32 @@ func TestCorrectingOneOfTwoEqualVersionsOfAnOrderLeavesItsDoseToTheOther(t *test
 	}
 }
 
-// dueAfter tells a story of one FHIR order. A stop or a correction is of the version that was given.
+func TestAStopOutlastsTheCorrectionOfOneOfTwoEqualVersionsWithAnAlert(t *testing.T) {
+	for _, regimen := range []string{`"every_h":4,"dose":"5 mg"`, `"rate":"5 mg/h"`} {
+		for _, story := range []string{"send send give stop correct", "send send give stop correct send send", "send give correct send send"} {
+			p := tellOrder(t, regimen, story)
+			equal(t, regimen+story, []any{slices.ContainsFunc(p.Orders, drugs.Order.Open), alertsOfKind(p, "resent")}, []any{false, 1})
+		}
+	}
+}
+
+func TestADoseNamesItsOrderByItsOwnSystemsID(t *testing.T) {
+	s := clinictest.New()
+	s.Write(0, "P", "drug_order", morphineRequest, `"dose":"5 mg"`)
+	s.Write(0, "P", "drug_order", morphineRequest, `"dose":"8 mg"`)
+	s.Write(0, "P", "drug_order", `{"drug":"morphine","dose":"8 mg","every_h":4}`)
+	s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","request":{"reference":"https://ehr.example/MedicationRequest/rx1/_history/2"}}`)
+	p := patient(t, s, "P")
+	equal(t, "its order, and the alerts", []any{p.Doses[0].Order, p.Orders[1].Completed, len(p.Alerts)}, []any{p.Orders[1].ID, true, 0})
+}
+
 func dueAfter(t *testing.T, regimen, story string) bool {
+	orders := tellOrder(t, regimen, story).Orders
+	return orders[len(orders)-1].DueState == drugs.DueYes
+}
+
+// tellOrder tells a story of one FHIR order. A stop or a correction is of the version that was given.
+func tellOrder(t *testing.T, regimen, story string) *clinic.Patient {
 	s := clinictest.New()
 	versions := map[string]string{"send": regimen, "other": strings.Replace(regimen, "5", "8", 1), "anew": regimen + `,"authoredOn":"2026-03-01T02:03:00Z"`}
 	var last, given event.ID
@@ -170,6 +197,5 @@ func dueAfter(t *testing.T, regimen, story string) bool {
 			last = s.Write(0, "P", "drug_order", morphineRequest, versions[step])
 		}
 	}
-	orders := patient(t, s, "P").Orders
-	return orders[len(orders)-1].DueState == drugs.DueYes
+	return patient(t, s, "P")
 }

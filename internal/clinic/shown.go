@@ -4,24 +4,23 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
 // This file says which records a write depends on, beyond those that the chart's own rules weigh it against.
 
-// referringFields has, for each kind of record that can act on another, the field with that one's id.
-var referringFields = map[string]string{
-	record.KindOrder: "stop", record.KindCorrection: "target", record.KindTask: "done", record.KindSurgery: "addendum_to", record.KindFiling: "order",
-}
-
 // Refers implements census.Care.
 func (Care) Refers(kind string, body []byte) []event.ID {
 	var id event.ID
-	if kind = record.KindOf(kind); kind == record.KindDose {
-		id = drugs.OrderOf(record.Draft(kind, body))
-	} else if field, has := referringFields[kind]; has {
-		id = record.Draft(kind, body).Ref(field)
+	d := record.DescriptorOf(kind)
+	for i := range d.Fields {
+		if f := &d.Fields[i]; f.Type == kinds.Order {
+			id = drugs.OrderOf(record.Draft(kind, body))
+		} else if f.Type == kinds.Reference || f.Type == kinds.Identity {
+			id = record.Draft(kind, body).Ref(f.Name)
+		}
 	}
 	if id.Phone == 0 || id.Counter == 0 || id.Boot>>event.BootBits != 0 {
 		return nil

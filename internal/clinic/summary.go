@@ -179,6 +179,9 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum.Brief = list.Brief()
 	sum.Attendants = p.attendants(sum)
 	sum.Open = tasks.Fold(p.History, p.stays.InLast)
+	if sum.Discharged == "" {
+		sum.Open.Offered = offersToDecide(p.undecided(list))
+	}
 	sum.Readings = earlywarning.Latest(p.scoredVitals())
 	sum.rescore(earlywarning.TableOf(s.Scores))
 	sum.NoKnownAllergies = sum.NoKnownAllergies && sum.mayLackAllergies()
@@ -192,6 +195,8 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	list.Raise(in)
 	sum.Open.RaiseParted(in, p.Relatives())
 	p.raiseReferred(in, list)
+	p.raiseUnchecked(in)
+	p.raiseCritical(in)
 	_, err := blood.Review(in, k, p.History, p.Keys)
 	in.RaiseTooLarge()
 	sum.Alerts, sum.MoreAlerts = in.Worded()
@@ -213,7 +218,7 @@ func (p person) stayEnds() func(*record.Record) *record.Record {
 // Tasks gives all that is to be done for the patient, soonest first. What was open when they left stays, since whoever
 // takes over their care must know of it.
 func (sum Summary) Tasks() []tasks.Task {
-	all := append(append([]tasks.Task{}, sum.Open.Recorded...), tasks.Doses(sum.Brief)...)
+	all := append([]tasks.Task{}, slices.Concat(sum.Open.Recorded, sum.Open.Offered, tasks.Doses(sum.Brief))...)
 	if sum.Discharged == "" && len(sum.Stays) > 0 {
 		all = append(all, sum.Open.NextObservations(sum.Triage.Category, sum.Flag, sum.Stays[len(sum.Stays)-1].Arrived)...)
 	}

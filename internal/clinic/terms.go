@@ -18,7 +18,7 @@ func vitalsInDoubt(in *record.Inbox, k record.Knowledge, vitals record.History) 
 		return
 	}
 	if doubted := k.InDoubt(k.InCareOrder(vitals), signFacts()...); len(doubted) > 0 {
-		in.Raise(record.AlertOrder, twoServers, doubted, describeVitals)
+		in.Raise(record.AlertOrder, twoServers, doubted, describePlain)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestAUnitsJourney(t *testing.T) {
 	s.Write(2, "G1", "blood_return", `{}`)
 	s.Offline(3)
 	s.Write(2, "G1", "blood_handover", `{"to":"ward 1"}`)
-	equal(t, "warnings a day later", english.Each(unit(t, s).Warnings("A+", s.Now.Add(24*time.Hour).UnixMilli())), []string{
+	equal(t, "warnings a day later", english.Each(unit(t, s).CheckGiving("A+", s.Now.Add(24*time.Hour).UnixMilli()).Texts()), []string{
 		"This unit has expired.",
 		"This unit was out for over 30 minutes before it went back to stock.",
 		"This unit has been out of the cold store for over 4 hours.",
@@ -69,13 +69,13 @@ func TestEveryPairOfGroups(t *testing.T) {
 				rhd := product == "plasma" || strings.HasSuffix(patient, "+") || strings.HasSuffix(donor, "-")
 				want := rhd && slices.Contains(strings.Fields(table[abo(patient)]), abo(donor))
 				u := blood.Unit{Group: donor, Product: product}
-				equal(t, donor+" "+product+" suits "+patient, len(u.Warnings(patient, 0)) == 0, want)
+				equal(t, donor+" "+product+" suits "+patient, len(u.CheckGiving(patient, 0).Texts()) == 0, want)
 			}
 		}
 	}
 	for _, donor := range append(groups, "", "O", "Z+") {
 		u := blood.Unit{Group: donor}
-		equal(t, donor+" suits an untyped patient", len(u.Warnings("", 0)) == 0, donor == "O-")
+		equal(t, donor+" suits an untyped patient", len(u.CheckGiving("", 0).Texts()) == 0, donor == "O-")
 	}
 }
 
@@ -88,7 +88,7 @@ func TestNoOtherProductPassesForRedCells(t *testing.T) {
 	} {
 		s := clinictest.New()
 		s.Write(1, "G1", "blood_receive", `{"group":"O-","product":%q}`, product)
-		equal(t, product, english.Each(unit(t, s).Warnings("A+", 0)), want)
+		equal(t, product, english.Each(unit(t, s).CheckGiving("A+", 0).Texts()), want)
 	}
 }
 

@@ -3,31 +3,24 @@ package clinic
 import (
 	"bytes"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
 
-// forms has each kind's fields that are more than text. Any kind may have atForm too.
-var forms = map[string][]record.Form{
-	record.KindOrder:        {{Field: "stop", Fits: record.Gives(record.RefOf)}},
-	record.KindDose:         {{Field: "given", Fits: record.IsFlag}, {Field: "order", Fits: drugs.NamesOrder}},
-	record.KindSurgery:      {{Field: "start", Fits: record.IsMoment}, {Field: "end", Fits: record.IsMoment}, {Field: "return_at", Fits: record.IsMoment}},
-	record.KindTask:         {{Field: "due", Fits: record.IsMoment}, {Field: "done", Fits: record.Gives(record.RefOf)}},
-	record.KindTransfusion:  {{Field: "emergency", Fits: record.IsFlag}},
-	record.KindRegister:     {{Field: "blood_group", Fits: blood.IsGroupField}},
-	record.KindBloodReceive: {{Field: "group", Fits: blood.IsGroupField}, {Field: "expires", Fits: blood.IsExpiry}},
-	record.KindCorrection:   {{Field: "target", Fits: record.Gives(record.RefOf)}},
-}
-
-// crucialTexts has each kind's text fields that must not pass unseen if they come as an object or a list.
-var crucialTexts = map[string][]string{
-	record.KindTriage:       {"category"},
-	record.KindOrder:        {"dose"},
-	record.KindDose:         {"dose"},
-	record.KindBloodReceive: {"product"},
+// fits tests a value of each type that is more than text. A number that cannot be read is shown as it was written.
+var fits = map[kinds.Type]func(gjson.Result) bool{
+	kinds.Reference:  record.Gives(record.RefOf),
+	kinds.Boolean:    record.IsFlag,
+	kinds.DateTime:   record.IsMoment,
+	kinds.Order:      drugs.NamesOrder,
+	kinds.BloodGroup: blood.IsGroupField,
+	kinds.Expiry:     blood.IsExpiry,
 }
 
 // unread lists the fields that are there but not understood, so that a person can read them instead.
@@ -38,12 +31,13 @@ func unread(r *record.Record) phrase.Phrase {
 			parts = append(parts, f.Field+" "+written)
 		}
 	}
-	for _, f := range forms[r.Kind] {
-		check(f)
-	}
-	if bytes.Count(r.Body, []byte("{")) > 1 || bytes.IndexByte(r.Body, '[') > 0 { // few bodies are nested
-		for _, field := range crucialTexts[r.Kind] {
-			check(record.Form{Field: field, Fits: record.IsText})
+	nested := bytes.Count(r.Body, []byte("{")) > 1 || bytes.IndexByte(r.Body, '[') > 0 // as few bodies are
+	fields := r.Descriptor().Fields
+	for i := range fields {
+		if f := &fields[i]; fits[f.Type] != nil {
+			check(record.Form{Field: f.Name, Fits: fits[f.Type]})
+		} else if f.Crucial && nested {
+			check(record.Form{Field: f.Name, Fits: record.IsText})
 		}
 	}
 	if r.Kind == record.KindVitals {

@@ -33,7 +33,7 @@ func TestALineSaysWhatWasNotUnderstood(t *testing.T) {
 
 func TestAUnitThatCannotBeCheckedIsNotCalledFine(t *testing.T) {
 	warnings := func(s *clinictest.Story) string {
-		return strings.Join(english.Each(unit(t, s).Warnings("O-", s.Now.UnixMilli())), " ")
+		return strings.Join(english.Each(unit(t, s).CheckGiving("O-", s.Now.UnixMilli()).Texts()), " ")
 	}
 	for _, c := range []struct{ kind, body, want string }{
 		{"blood_receive", `{"expires":"01/02/2026"}`, "expiry (01/02/2026) was not understood"},

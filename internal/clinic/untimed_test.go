@@ -23,5 +23,5 @@ func TestAFHIRDoseWhoseTimeHasNoZoneIsUntimed(t *testing.T) {
 	s.Write(0, "P", "drug_dose", `{"resourceType":"MedicationAdministration","effectiveDateTime":"2026-02-28T15:00:00"}`)
 	p := patient(t, s, "P")
 	equal(t, "alerts", alertKinds(p), []string{"untimed"})
-	mentions(t, "its line", []string{english.Of(clinic.Describe(p.Timeline[0]))}, "Not understood: effectiveDateTime 2026-02-28T15:00:00")
+	mentions(t, "its line", []string{english.Of(clinic.Describe(p.Timeline[0]))}, "Not understood: at 2026-02-28T15:00:00")
 }

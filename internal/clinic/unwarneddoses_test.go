@@ -27,7 +27,7 @@ func TestAnAllergyToAClassWarnsInTheSingularToo(t *testing.T) {
 }
 
 func TestADrugWithAVeryShortNameDrawsItsWarnings(t *testing.T) {
-	for written, drug := range map[string]string{"TT": "tt", "5-FU": "5 FU", "B6": "B6 50 mg", "latex, TT": "TT"} {
+	for written, drug := range map[string]string{"XQ": "xq", "5-FU": "5 FU", "B6": "B6 50 mg", "latex, XQ": "XQ"} {
 		s := clinictest.New()
 		s.Write(1, "P", "allergy", `{"substance":%q}`, written)
 		s.Write(1, "P", "drug_dose", `{"drug":%q}`, drug)
@@ -36,7 +36,7 @@ func TestADrugWithAVeryShortNameDrawsItsWarnings(t *testing.T) {
 		mentions(t, drug, got, "was given")
 		equal(t, "ketamine after "+drug, warnings(t, s, "drug_dose", `{"drug":"ketamine 5 mg"}`),
 			"The allergy to “"+written+"” was not recognised. Check yourself that ketamine 5 mg is safe.")
-		for _, other := range []string{"Td", "ketamax 5 mg", "-"} {
+		for _, other := range []string{"Xd", "ketamax 5 mg", "-"} {
 			equal(t, other+" after "+drug, warnings(t, s, "drug_dose", `{"drug":%q}`, other),
 				"“"+other+"” was not recognised, and this patient has allergies. Check them yourself.")
 		}

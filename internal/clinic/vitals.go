@@ -27,11 +27,21 @@ func unlikely(m record.Measure, r *record.Record) bool {
 	return doubted || len(m.Fields) > 1 && pressureDoubt(r) != ""
 }
 
-// vitals gives the latest stay's sets of vital signs, in order of care.
-func (p person) vitals() record.History {
-	vitals, _ := p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
-	return vitals
+// orderedVitals are what worstOrder gives for a patient's latest stay.
+type orderedVitals struct{ worst, deciding record.History }
+
+// orderedVitals works them out once, since the score, the weight and the alerts all need them.
+func (p person) orderedVitals() orderedVitals {
+	ordered, known := p.family.vitals[p.Person]
+	if !known {
+		ordered.worst, ordered.deciding = p.worstOrder(p.stays.InCareOrder(p.stays.Last().Records.Of(record.KindVitals)))
+		p.family.vitals[p.Person] = ordered
+	}
+	return ordered
 }
+
+// vitals gives the latest stay's sets of vital signs, in order of care.
+func (p person) vitals() record.History { return slices.Clone(p.orderedVitals().worst) }
 
 // scoredVitals gives those that say how the patient is now. After a discharge, only those under To sort can.
 func (p person) scoredVitals() record.History {
@@ -51,14 +61,4 @@ func signs(vitals record.History) []Sign {
 		}
 	}
 	return found
-}
-
-func describeVitals(r *record.Record) phrase.Phrase {
-	var readings []phrase.Phrase
-	for _, m := range record.Measures {
-		if value := m.In(r); value != "" {
-			readings = append(readings, m.Name+" "+phrase.Plain(value))
-		}
-	}
-	return phrase.Join(phrase.Colon, phrase.Say("record.vitals"), phrase.List(phrase.Comma, readings))
 }

@@ -5,36 +5,57 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/finding"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
-// weighedKinds are those that can draw a warning from the chart.
+// weighedKinds are those that are checked against their patient's chart.
 var weighedKinds = []string{record.KindOrder, record.KindDose, record.KindAllergy, record.KindMove, record.KindDischarge}
 
-// Warnings lists the reasons to think again before making a write, by its patient's chart as it stands now, which is a
-// time in Unix milliseconds. They are advice: a record of care is always kept.
-func (s Site) Warnings(w event.Write, now int64) ([]phrase.Phrase, error) {
+// ReadsPatient reports whether Check reads the patient's chart for a kind of record.
+func ReadsPatient(kind string) bool { return slices.Contains(weighedKinds, record.KindOf(kind)) }
+
+// Draft gives the record that a write would be if it were made at a time in Unix milliseconds.
+func (s Site) Draft(w event.Write, now int64) *record.Record {
 	draft := record.NewRecord(&event.Entry{Event: event.Event{Time: now, Kind: w.Kind, Entities: w.Entities, Body: w.Body}})
 	draft.Zone = s.Zone
-	var warnings []phrase.Phrase
-	if key := draft.Key(record.PatientType); key != "" && slices.Contains(weighedKinds, draft.Kind) {
+	return draft
+}
+
+// Check weighs a write that is about to be made, at a time in Unix milliseconds, against its patient's chart.
+func (s Site) Check(w event.Write, now int64) (finding.List, error) {
+	draft := s.Draft(w, now)
+	var found finding.List
+	if key := draft.Key(record.PatientType); key != "" && ReadsPatient(draft.Kind) {
 		who, err := s.person(key)
 		if err != nil {
 			return nil, err
 		}
-		warnings = append(who.drugList().Warnings(draft, who.weight()), s.drugAfterEnd(who, draft), s.readmission(who, draft), s.beforeArrival(who, draft))
-		warnings = append(warnings, s.dischargeWarnings(who, draft)...)
+		found = slices.Concat(who.drugList().Check(draft, who.size(now)),
+			finding.Questions(s.drugAfterEnd(who, draft), s.readmission(who, draft), s.beforeArrival(who, draft)), s.checkDischarge(who, draft))
 	}
 	for _, doubt := range doubtsOf(draft) {
-		warnings = append(warnings, phrase.Label("doubt.check", doubt)+".")
+		found = append(found, finding.Question(phrase.Label("doubt.check", doubt)+"."))
 	}
 	if draft.At() > now+record.AtTheTime.Milliseconds() {
-		warnings = append(warnings, phrase.Say("warning.future", "time", record.Site(s).Date(draft.At())))
+		found = append(found, finding.Question(phrase.Say("warning.future", "time", record.Site(s).Date(draft.At()))))
 	}
-	return phrase.Said(warnings...), nil
+	return finding.Of(found...), nil
+}
+
+// size gives what the patient's doses are judged by, at a time in Unix milliseconds.
+func (p person) size(now int64) drugs.Patient {
+	const grown = 16
+	details := p.Details(p.stays)
+	years, known := identity.YearsOn(time.UnixMilli(now).UTC(), details.Age, details.Born)
+	if !known {
+		years, known = identity.RoughYearsOf(details.Age)
+	}
+	return drugs.Patient{Kg: p.weight(), Child: known && years < grown}
 }
 
 // ending gives the discharge or the death that had ended the patient's stay by the time of a draft, or nil. It is nil too

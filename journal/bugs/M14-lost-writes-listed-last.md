@@ -23,4 +23,4 @@ Shift one side's clocks to match, and every server and phone has the same inputs
 
 Weaving the two terms by their stamps would be right where both clocks are. It would be wrong after an ordinary replacement with a slow clock, which is right today. It was not built.
 
-`TestAWriteIsListedAfterOneThatAnotherLeaderHadMadeSafe` is expected to fail.
+So it is a limit of promise 3. `TestAWriteThatIsListedBeforeAnotherLeadersSafeOneRaisesAnAlert` holds the warning.

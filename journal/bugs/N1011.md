@@ -18,3 +18,5 @@
 `TestAnImportThatIsRunAgainKeepsItsOrderWhenStaffWroteDuringTheFirstTry` is expected to fail.
 
 To list the rest after those writes would mend this case. But the second try has the same evidence when the first went no further, and an old record would then follow one that staff had written since. That was not built.
+
+**Ended** in 0.9.0. Imported entries [keep their positions](../entries-keep-their-positions.md), so a second try has nothing to place. That test is an ordinary one now. A site that 0.8.0 had begun to import into still places records as above.

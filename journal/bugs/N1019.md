@@ -16,3 +16,5 @@
 As on the stick, the stamp of an entry whose position is valid and vacant is not copied. If a spare accepts it, it gets a new position.
 
 It is still listed in its place. `TestAnEntryThatASpareAcceptsGoesBackToItsOwnPosition` requires that, and is expected to fail on the position.
+
+**Ended** in 0.9.0. The side channel has gone. A held entry is in [a wrapper](../held-records-are-entries.md), stamp and all, and a spare copies that like any entry. That test is an ordinary one now.

@@ -32,4 +32,4 @@ The first kit has that limit already, but later kits' sites would lose a protect
 Two other designs were not built. The server that makes the change could put its own copy's key in the new kit, but that lengthens the printed kit, and opens no stick of a server that it replaced.
 The new kit could hold the old one's root secret, but a change must work with the old kit lost.
 
-The bug loses nothing while the server has the history, since it writes a whole copy under the new kit. `TestAStickFromBetweenTwoChangesOfKitOpensAfterTheSecond` is still expected to fail.
+The bug loses nothing while the server has the history, since it writes a whole copy under the new kit. It is a limit of promise 7, and `TestAStickFromBetweenTwoChangesOfKitOpensOnlyWithTheKitOfItsTime` tests the refusal and the remedy.

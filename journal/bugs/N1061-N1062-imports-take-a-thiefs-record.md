@@ -24,3 +24,5 @@ A new line there is held. One that is here already is flagged, unless the knowin
 
 **Left,** with an expected-to-fail test in `api/import_known_test.go`. No fix was tried. An export passes on a former site's void positions, and not its revocations or terms. So a third site does not doubt a thief's unseen term unless it is also given a knowing file of the first site.
 `except` words a flagged record as a revoked phone's or token's, even where it was a server's.
+
+**Ended** in 0.9.0. A site that [continues another](../entries-keep-their-positions.md) has its terms, so its export can pass on its revocations too. `TestAThirdSiteDoubtsATermThatTheFirstSitesRevokersNeverSaw` is an ordinary test now.

@@ -1,6 +1,6 @@
 # N1073: after a restore from a newer backup, a lost write was listed last
 
-**Found by** an independent tester (a model). **Fixed, but for N1140 below.**
+**Found by** an independent tester (a model). **Fixed.**
 
 **How it showed.** In an outage a phone was restored from an old backup, recorded green, and was restored from a newer one. It then recorded red. Holders brought green, and it was listed after red.
 
@@ -16,9 +16,9 @@ So a write that had seen the other branch is moved only if the clocks differ by 
 
 **Cost.** A clone's write with a slow clock has more boots that it can be put before, as in N974.
 
-## N1140, open
+## N1140
 
 In each of those 21, holders bring a lost boot before the lost write that it is linked to. Its past is then unknown, so it gets no note. The earlier write's note places both when it comes, unless the phone used
 another backup between the two. They then belong in two places, and a note has one.
 
-Two cures were weighed, and neither was built. To go by the clock where the links break off could contradict a link that comes later ([N924](N924-lost-boots-listed-last.md)). A note with several places is a new stored format.
+It was fixed by [ordering branches when they are read](../branches-ordered-when-read.md), which replaced these notes. None of the 500 is out of order now.

@@ -11,7 +11,7 @@
 
 **Rejected.** Making the opening record the person. If Karim's name is split off and Jon's typed on the wristband, Jon's file would take over Karim's chart. So a chart has no opening once a name has been struck, anything has been split, or its details came with an arrival. Comparing names by their consonants would join Hassan and Hussein.
 
-**What remains.** A patient who is registered afresh under an unlike name, and then merged or struck, gets a second chart with an alert. Two relatives who were wrongly merged leave the same records, so that cannot be fixed. It has an expected-to-fail test in `referral/known_test.go`.
+**What no record can tell.** A patient who is registered afresh under an unlike name, and then merged or struck, leaves the records of two relatives who were wrongly merged. Staff are now [asked](../whose-chart-a-referral-is.md#asking), and that has replaced the fixes above.
 
 **Tests.** The last five of `referral/persons_test.go`. Four failed before the fix, and the other guards against the rejected design.
 

@@ -1,4 +1,4 @@
-# N1112: a corrected dose counts again if FHIR sends it again (open)
+# N1112: a corrected dose counts again if FHIR sends it again
 
 **Found by** an independent tester (a model).
 
@@ -7,7 +7,7 @@ counts, with no alert.
 
 **Cause.** The last version stands for the dose, and a correction names only the one that staff saw.
 
-**Considered, and not built.** Putting a repeat before the version that it repeats would keep it out. But a system that sends its own
-correction and then the dose again would lose a given dose in silence, which is worse. It needs an alert, in five languages.
+**Fix.** A version that only repeats what staff had corrected is struck too, with one alert, and its order says "Ask if given" until that is acknowledged.
+A system that corrects its own dose and sends it again is believed. [The design](../translating-fhir.md) has the options.
 
-**Test.** `TestACorrectedDoseThatFHIRSendsAgainStaysOutOrIsRaised`, which is expected to fail.
+**Tests.** `TestADoseThatStaffCorrectedStaysOutWhenItIsSentAgainAndIsAskedAbout`, and the drawn versions of `resentdrawn_test.go`, which failed before.

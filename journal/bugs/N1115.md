@@ -1,4 +1,4 @@
-# N1115. A drink is left out of a new stay's balance, after a discharge from a clock that jumped (open)
+# N1115. A drink is left out of a new stay's balance, after a discharge from a clock that jumped
 
 **Found by** the judge of clinical truth: seed 52020947. dadb352d has it too.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The discharge's own time cannot be right, so it is dated when the server came back, which is after the drink. `doubtClocks` doubts a fluid only if its own clock is unchecked and it is in the open stay. Fluids follow filed care only if that care is dated after the discharge, and the triage is not.
 
-**What was tried.** `doubtClocks` also put under To sort each fluid of the ended stay that is not known to precede its misdated discharge. The story then had no unmarked wrong answer: 4 of its 285 answers differed, and were marked.
+**Fix.** The form for fluids asks which stay they are in, as the other forms of care do. It alone had been left out of that list.
+A phone that has not heard of the discharge cannot ask. So the balance is marked while only the discharge's doubtful clock says which stay some fluids are in.
 
-**Why that is not released.** It did not fail, but there was no time to run the other tests or fresh stories on it. It could list fluids of both stays in one entry, for which neither button is true. And every reader must list the same records, which was not checked for a phone that has let old ones go. It is the place to start.
+**Rejected.** Putting those fluids under To sort. One entry could then list fluids of both stays, for which neither button is true.
 
-**Test.** `TestADrinkAfterAMisdatedDischargeIsInTheNewStaysBalance`, expected to fail.
+**Tests.** `a-drink-before-a-misdated-discharge.json`, which failed before, `TestABalanceBesideADischargeWhoseTimeIsInDoubtIsMarked`, and `stays.test.js`.

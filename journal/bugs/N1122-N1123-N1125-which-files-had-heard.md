@@ -36,4 +36,4 @@ So has the file of a phone that met a stolen standby (N1061). Files do not name 
 A 0.7.0 site accepted a revoked phone's write. A late file names that phone and lacks the write, which is then flagged. It stays in the history.
 The 0.7.0 file reads just like that of an unaware server which stamped the stolen phone's write, so the same options apply. Nothing was built.
 
-The expected-to-fail tests of N1123 and N1125 are in `api/import_known_test.go`.
+Both are a limit of promise 7. `TestTheSoundRecordsOfAFileOf070StayInTheHistoryFlaggedUntilTheyAreAccepted` tests the flag and the remedy.

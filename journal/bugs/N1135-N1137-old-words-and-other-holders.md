@@ -13,3 +13,5 @@
 **Tests.** `TestABootsVisitsEndOnlyOnTheWordOfOneThatFollowedIt` and `TestAnyPhoneThatHoldsALastDoseSpeaksOfIt`. For N1137, `TestAHubPassesOnAVisitAtOnce`.
 
 **Cost.** A word grows by up to 16 bytes. After four restarts unheard, an old visit lasts its full time. Above about ten writes a second, N1136 remains if all three keepers are off, and that case of its test is expected to fail. Lifting the bound was not tried: by arithmetic it adds about 2 MB of air just as an outage begins.
+
+**The rest of N1136.** The bound spared the air because every holder would name the same records. A hub now says which positions have been searched, and a phone names only the rest. So the bound is gone, and the busy case of the test passes.

@@ -13,7 +13,13 @@ An early chart dropped the same doubt from its sentence, and now keeps it. An ap
 
 **Tests.** `TestNoRebuildForgetsAHoleInAPhonesCounters` and `TestARebuildCountsOnlyTheHolesThatNoComingPageCanFill`. The early chart's sentence and the app's asking have none.
 
-**Left.** A hole that a page which is still to come could fill marks nothing until that page is here. Nor does a write that is only named, or any hole while absent stretches times phones pass 20,000.
-A blank server could do better only if the roster listed lost writes. `TestARebuildCountsAHoleThatIsOlderThanAComingPage` is expected to fail.
-
 **Cost.** A late phone whose holders have brought its newest writes first now marks charts in a rebuild, as it did after one. The work of looking was not measured at a large site.
+
+## The rest of it
+
+A hole that a page still to come could fill marked nothing until that page was here. Nor did a write that was only named. The dead server had known that they were in no page, and had stored nothing.
+
+The roster now lists them (`history/holekeeper.go`), and a rebuild counts each that it has no stamp for. A hole must outlast one look, 10 s later, since most are filled within seconds and each record goes to every phone. A write-off records them at once.
+One that is filled is taken off at the next look. If the server dies in between, its successor doubts the charts until that write's page is back.
+
+**Tests.** `TestARebuildMarksAChartForAHoleThatIsOlderThanThePagesToCome`, for a skipped write and a named one, and `TestAHoleLeavesTheRosterOnceItIsFilled`. Both failed without the records.

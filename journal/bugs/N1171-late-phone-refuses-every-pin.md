@@ -1,4 +1,4 @@
-# N1171: an upgraded phone that meets a hub first takes neither PIN (open)
+# N1171: an upgraded phone that meets a hub first takes neither PIN
 
 **Found by** an independent tester (a model). It came of R16's fix, and 0.7.0 does not have it.
 
@@ -15,6 +15,7 @@ The key is also in the fingerprint by which a server knows a phone of 0.7.0, whi
 | Use 0.7.0's hash until every phone is upgraded | PINs that were set again would stay open to a holder, and nobody would know. |
 | A phone with no key takes the old PIN | It would take a PIN that it knows to be replaced, perhaps after a theft, and still no new carer's. |
 
-The guide now says to set PINs again only once every phone has met the server. That avoids the common case, and is no fix.
+**Fix.** The phone cannot know whether the PIN is right, so the fault was in saying that it was wrong. A phone with no key now says that it cannot check the PIN until it has reached the server.
+A PIN that 0.7.0 set still works there. A wrong one gets the same answer, since the two kinds of hash look alike, and still counts towards the pause after five tries.
 
-**Test.** `TestAnUpgradedPhoneThatHearsOfAPINFromAHubTakesIt` is expected to fail. It hands the roster over directly, so a fix in the mesh needs it to use a real link.
+**Test.** `TestAnUpgradedPhoneThatHearsOfAPINFromAHubSaysThatItCannotCheckItYet`.

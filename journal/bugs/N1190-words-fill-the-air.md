@@ -32,3 +32,5 @@ These are from that drill with 80,000 events of history, one run each, on a load
 **Left.** A word still takes about 100 bytes, of which 64 are its signature. That is 20 to 50 kB a second here. The one run above missed promise 12's 2 s by half a second.
 
 **Cost.** Each end of a link keeps one word for each phone that it was told of, up to 512: about 40 kB for a ward.
+
+**Since then,** words have been deleted. [A phone signs a row](../who-has-been-heard.md) only when it is taken out or put away.

@@ -10,6 +10,6 @@
 
 **Wrong guess.** The first try compared the two orders' stays. A corrected record is in none, so a dose of an earlier stay settled a new order. It now goes by the dose's stay.
 
-**What remains.** A stop of the corrected version does not pass, so the other can be due. Passing it was not built: staff who stop a duplicate line and then correct it leave the same records, and their real order would silently end.
+**The stop.** A stop of the corrected version did not pass at first, so the other could be due. Staff who stop a duplicate and then correct it leave the same records as those who stop the order. The stop now passes, with an alert, so that no real order ends in silence.
 
-**Tests.** `TestCorrectingOneOfTwoEqualVersionsOfAnOrderLeavesItsDoseToTheOther`. `TestAStopOutlastsTheCorrectionOfOneOfTwoEqualVersions` is expected to fail.
+**Tests.** `TestCorrectingOneOfTwoEqualVersionsOfAnOrderLeavesItsDoseToTheOther` and `TestAStopOutlastsTheCorrectionOfOneOfTwoEqualVersionsWithAnAlert`.

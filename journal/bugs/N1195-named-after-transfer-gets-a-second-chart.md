@@ -1,4 +1,4 @@
-# N1195: a patient whom both sites name after a transfer gets a second chart (open)
+# N1195: a patient whom both sites name after a transfer gets a second chart
 
 **Found by** an independent tester (a model). 0.7.0 does not have it. An unnamed patient is referred, and discharged as transferred. The sites then type Mohammed and Muhammad. The next file makes a second chart, with an alert.
 
@@ -10,6 +10,6 @@
 | The same, unless the details name a ward | No. The next wearer's details need not name one. |
 | Join names that are nearly alike | No. It would join Hassan and Hussein. |
 
-A second chart with an alert is the safer mistake, and staff can merge the two.
+**Fix.** Staff are [asked](../whose-chart-a-referral-is.md#asking). If they cannot tell, a second chart with an alert is the safer mistake.
 
-**Test.** `TestAPatientWhomBothSitesNameAfterTheTransferKeepsOneChart` is expected to fail.
+**Test.** `TestStaffAreAskedWhoseChartItIsAndTheirAnswerHoldsForLaterFiles`.

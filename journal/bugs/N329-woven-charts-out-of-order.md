@@ -24,4 +24,4 @@ Such an event has no note. But the link of its phone's next boot may be on anoth
 
 **It cannot be fixed where the link is on a chart that the app lacks.** A phone wrote yellow, restarted and wrote green and red, and the yellow was stamped late. Or it wrote green and red, restarted and wrote yellow.
 With a clock to match, and the links on other charts, the app has the same entries in both until it reaches a server. It has an alert only if the yellow is the earlier by its clock.
-`TestAnAppPlacesALateRecordThatRelease060Stamped` now has its link elsewhere, and is expected to fail.
+So it is a limit of promise 3, and `TestAnAppRaisesALateRecordThatRelease060Stamped` holds the alert.

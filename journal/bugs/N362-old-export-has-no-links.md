@@ -13,4 +13,4 @@
 **Cost.** About 15 bytes on such a line.
 
 **Left.** An import by 0.6.0 stored neither the link nor the file's order. A record that was stamped late then looks like one that was written later, after a restart that set the clock back.
-The chart has [an alert](R23-old-import-hides-a-late-record.md). `TestALateRecordKeepsItsPlaceThoughOnlyItsClockShowsIt` is expected to fail. What 0.7.0 has imported already is not mended either.
+The chart has [an alert](R23-old-import-hides-a-late-record.md). It is a limit of promise 3, and `TestALateRecordThatOnlyItsClockShowsToBeLateRaisesAnAlert` holds that alert. What 0.7.0 has imported already is not mended either.

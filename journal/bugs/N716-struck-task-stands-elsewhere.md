@@ -22,4 +22,4 @@ A first file from a clock that is three hours slow is the same, byte for byte, a
 
 A patient who comes back does bring evidence: the sender took in this site's file before that was made. That now has a notice and an alert (`TestASendersSlowClockIsRaisedWhereAnEarlierFileShowsIt`). A third site's file is no evidence, since either clock may be the wrong one.
 
-`referral/known_test.go` has the two stories that remain.
+Staff now [confirm each next dose](../referred-orders.md#the-next-dose-is-confirmed-and-stays-late) (`TestAFirstFileFromASlowClockMakesNoDoseDueOnceStaffHaveAnswered`). The wristband that is given out meanwhile stands under its promise, and `TestAWristbandThatAnotherPhoneUsedMeanwhileIsRaised` asserts its alert.

@@ -17,3 +17,5 @@ That is about 140 where the event has few edges: `TestAReviewKeepsTheOrderThough
 
 **Left.** The ids of 180 boots take 2,340 bytes, and an event's fields may have 2,048. The resent writes are sealed, so no other entry can take the rest. `TestAReviewKeepsTheOrderThoughEveryPhoneOfASiteSentAWriteAgain` is expected to fail.
 The events also stay last if an earlier page is absent at the acceptance. That page may or may not have a resent write's first stamp, and the server has the same evidence either way. Taking such a write back is what failed at seed 7320666.
+
+**Ended** in 0.9.0. An accepted entry is [sealed at its own position](../entries-keep-their-positions.md), and so are the resent writes before it, so no note is needed. That test is an ordinary one now.

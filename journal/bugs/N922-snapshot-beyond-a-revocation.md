@@ -20,4 +20,5 @@ A snapshot is now also fetched if its signer had not heard of the revocation, an
 
 To fetch every snapshot that ends after a void position is simpler. But after one revocation or change of kit, every phone would then send its own in every rebuild, for good. A test holds that ordinary revocations fetch none.
 
-**Left.** The site does not wait for a slow phone's snapshot, so its records can come to review after `whole`. The expected-to-fail test is in `core/guidance/gleaner_known_test.go`.
+**A fourth fix.** The site did not wait for a slow phone's snapshot, so its records could come to review after `whole`. It now waits (`TestARebuildWaitsForASlowPhonesVoidSnapshot`).
+The exemption had been copied from excluded runs, but those are counted under `except` meanwhile, and a snapshot's entries are not.

@@ -38,4 +38,6 @@
 A chart outside the snapshot waits for its own pages, and a long stay has many. No snapshot can say who is in care before the server has worked that out.
 If the server dies before any phone has synced, nothing says which pages a chart is in, so any absent page could have its allergy.
 
+A first list no longer reads every chart after a rebuild or an upgrade, since it [starts from a shortlist](../the-early-list.md). So phones lack a snapshot for long only after an import, or when its signer is revoked.
+
 `TestALongStayComesEarlyThoughNoPhoneHasASnapshot` is expected to fail: the chart waits for all 80 pages.

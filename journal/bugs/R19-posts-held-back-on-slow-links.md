@@ -15,3 +15,5 @@
 `TestAHubOfAVeryLargeSiteShowsRecordsInTime` is expected to fail. It has one group of 390 phones on one channel, and copies fall behind there too.
 
 **Cost.** On a very narrow channel, a small site's posts no longer give way to its copies. They still keep to their rate.
+
+**Since then,** [a large site is divided into cells of 200](../senders-go-by-the-channel.md), and its waits go by the cell. In that test, now `TestAVeryLargeSiteShowsRecordsInTime`, copies keep up, and colleagues' records are still late.

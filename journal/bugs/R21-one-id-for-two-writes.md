@@ -29,8 +29,23 @@ A write in a holder's file is compared too.
 
 **Cost.** About 30 bytes for each range of a release, and the holder decodes each stretch's index once more. To release three holders of 300,000 writes took the server 0.13 s, and each holder up to 0.3 s, in one run. The comparison comes once the other write is safe, so the site can say `whole` for a moment before it.
 
-## Still open
+## Times were not enough
 
-Two writes with one id and one millisecond pass for the same. And a phone whose role is `holder` cannot read what it carries, so it drops by id.
-To close either, every holder would have to send all that it carries, or the server read and hash every body, after each outage. Neither was built.
-`TestACarriedWriteIsKeptThoughItsClonesHasTheSameIDAndTime` is expected to fail.
+Two writes with one id and one millisecond passed for the same. And a phone whose role is `holder` cannot read what it carries, so it dropped by id.
+
+**Fix for holders.** A release names the ids that are unproved. The holder sends those stretches bare, with only their heads and signatures, which even a locked one shows.
+Off its thread, the server checks the signatures against its own writes. The holder drops those that match, and lists the rest as rivals. The sums of times are gone, and a holder decodes nothing.
+
+**Fix for authors.** The sum that spares an author its backlog is now of each write's content. The worry above, of reading every body, was wrong: to get a page's times, the server already read its file whole. It now hashes that too.
+
+| Option for holders | Why not |
+| --- | --- |
+| A sum of contents, as for authors | Each holder would decode every body, and one that may not read would have to send all that it carries. |
+| The head in a stretch's key | It covers only the last of the chains that a holder has joined. |
+
+**Tests.** `TestACarriedWriteIsKeptThoughItsClonesHasTheSameIDAndTime`, for both roles, and `TestAPhonesWritesAreHeldIfItsCloneHasUsedTheirIDs`, whose twins now have one time.
+
+**What went wrong.** A holder whose disk failed just as it was released never asked again, which the story `copies-of-a-revoked-author` caught. It now tries every 10 s.
+And once the test's twins were on the server's disk, the phone dropped all 40 writes while they awaited review. It had ignored the queued receipts that come with no index, but not those with one. It now ends the connection, which ends those receipts, and sends each write on the next.
+
+**Cost.** One more round trip for each 32 stretches, about 130 bytes for each, and a hash of each carried write on the server for each of its holders.

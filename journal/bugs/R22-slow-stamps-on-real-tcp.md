@@ -37,7 +37,7 @@ The benchmark starts all its phones just before the server, and 36 such phones s
 
 ## A server that said `rebuilding` with every event
 
-Old pages' bodies count as events once they are stored, and are decoded last. The server says `rebuilding` until they are, and gives charts meanwhile. `TestEveryChartIsGivenWhileOldBodiesAreStillBeingDecoded` shows that state.
+Old pages' bodies count as events once they are stored, and are decoded last. The server says `rebuilding` until they are, unless [the directory lists them](../sealed-pages.md), and gives charts meanwhile. `TestEveryChartIsGivenWhileOldBodiesAreStillBeingDecoded` shows that state.
 In the drill of the same site, decoding ended 10 to 12 s after settling. The fleet's 22 to 26 s are counted from an earlier moment, when the backlog was stamped. That run could not be repeated, so this is inferred.
 
 The 22 s to stamp in `two-days-dark` were not looked into.

@@ -11,6 +11,6 @@
 | A server sends every old share again | That is the whole history twice over, on the air, for 0.1% more data. |
 | Add them whatever the room | K2 turned the idea down for this: a full phone would have to drop symbols that are counted. So a full phone waits for a later start. |
 
-**Tests.** `TestAPhoneGivesItsOldSharesTheChecksumsThatAServerWould`. `TestUnequalStartsAreFoundBeforeNoiseInSharesWithNoChecksums` is still expected to fail: nothing tells the right symbols of a share that was damaged first.
+**Tests.** `TestAPhoneGivesItsOldSharesTheChecksumsThatAServerWould`. Nothing tells the right symbols of a share that was damaged first, short of trying every choice of starts against the seal: for seven shares of 128 symbols, about 10^14. So that is a limit of promise 1. `TestManyDamagedSharesWithNoChecksumsGiveNoPageUntilSoundOnesCome` holds that it gives no wrong page, and the remedy.
 
 **Cost.** Each old share is written once more.

@@ -1,15 +1,14 @@
 # R28. After an upgrade, a large site's board is partial for minutes
 
-**Found by** a review of the project's own records. At 67 million events, the board was partial for 5 minutes and the report was absent for 15. **It is fixed in part.**
+**Found by** a review of the project's own records. At 67 million events, the board was partial for 5 minutes and the report was absent for 15. **It is fixed.**
 
 **Cause.** Another build or time zone discards every summary, and each chart is folded again, starting from those written on last. So a quiet patient in care, or a bag that had long been in stock, could be among the last to be listed.
 
-**Fix.** Before it discards them, the index notes who was on the board and which bags were in stock, and folds those first. It reads only the rows' keys, and uses them only for the order of work.
+**A first fix** only folded the old rows first. The lists still said that they were partial until every chart had been read.
 
-**Test.** `TestWhatWasListedBeforeAnUpgradeIsListedFirstAfterIt` fails without the fix. On a folder that 0.7.0 made, with one patient in care and 9,000 later ones who had left, the first board had that patient while 4,501 charts were unread.
+**Fix.** The list of charts in use goes on from the last release's, and the board, the stock and today's report wait only for its charts and today's. They name the others as an exception. See [the early list](../the-early-list.md).
 
-**What is left.** The lists say that they are partial until every chart has been read, and the report and a search by name wait for that. A blank server has no old rows, and starts with the snapshot's charts.
-`TestABoardIsCompleteJustAfterAnUpgrade` is expected to fail.
+**Test.** `TestTheBoardWaitsForNoOldChartAfterAnUpgradeOrAChangeOfZone`. `TestAPatientWhomOnlyTheNewReleaseFindsInCareComesOntoTheList` covers the last objection below, which is why the exception is there.
 
 | Way to end that wait | Why not |
 | --- | --- |

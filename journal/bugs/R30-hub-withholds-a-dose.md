@@ -24,3 +24,5 @@ With 180 phones and 60 writes a second (`channel-jams` without its jam), an outa
 **It seemed to slow the recovery from a jam (R8).** In `channel-jams`, on a loaded machine, copies took 3 to 13 s at p99 in eight runs before, and 11 to 22 s in five after. Side by side it was 10 against 22 s, and 13 against 20.
 The 18 phones that are destroyed there took up to 6 uncopied writes with them, against up to 1. A congested hub now sends only enough words to keep phones heard, which did not measurably help. Nor did leaving out R19's trickle close the gap (8 s against 4).
 We guessed that each new subscription is sent every word afresh. A count showed otherwise: in the jam, words and other news were under 3% of the bytes. So they were left alone, and [R8's second fix](R8-a-full-channel-stays-full.md#the-second-fix) went for the rest. Runs of one build differ as much as those figures do.
+
+**Since then,** [the periodic lists have been deleted](../who-has-been-heard.md). A form still catches a withheld dose. A board does only once the author's phone is put away.

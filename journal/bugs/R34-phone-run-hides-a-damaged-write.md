@@ -12,7 +12,7 @@
 
 **Test.** `TestTheWriterIsToldOfALineThatTheDiskHasDamaged`.
 
-## A write whose only copy is damaged (open)
+## A write whose only copy is damaged
 
 Since [N1003](N1003-damaged-form-is-recorded-twice.md), a line with a form can be sent again, and becomes the same write.
 
@@ -27,6 +27,19 @@ Since [N1003](N1003-damaged-form-is-recorded-twice.md), a line with a form can b
 The log puts the two side by side, and disks fail by the sector. It doubles an outbox that can be gigabytes, so it was left out. A second file would double each write's syncs, and was not built.
 No layout outlives all damage to the only device that has a write, which is why promise 1 counts that as losing the phone.
 
-**Telling the site** needs a lasting note of the newest id at each write, since a damaged record no longer says which it was. That was not built. The site learns only from a later write that shows the hole.
+## Telling the site
 
-`TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged` is expected to fail.
+A damaged record no longer says which write it was, so a phone whose *last* write was damaged left the site plainly `whole`.
+
+**Fix.** Each write also stores its id in a vital record, of which the disk keeps a second copy. While the write that this names is gone, the phone sends `LostWrite` ahead of each report.
+The server counts it as it does any skipped counter: it is under `except`, charts are marked, and doses that it could be are in doubt. It clears when a holder or the form brings the write, or when the operator writes off the gaps.
+
+| Option | Result |
+| --- | --- |
+| Count it among the phone's unreadable writes | It marks no chart, and would need its own way to be dismissed. |
+| A field in every report | One byte more in each failed `TestATailThatDoesNotFitIsSentOnce`, at 10,041 bytes of 10,000. |
+| Write an empty record that links to the lost one | It needs no message, but puts a record that nobody wrote in every export. Not built. |
+
+**Tests.** `TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged`. `TestABootIsNotLinkedToAWriteThatThePowerCutTook` deleted one record and kept later ones, which is damage and no power cut. It now cuts the power, at 100 drawn points.
+
+**Cost.** One more put of about 25 bytes with each write, in the same sync. Until the phone writes again, each new server dates the loss by when it is told, and so doubts open orders once more.

@@ -8,4 +8,5 @@ That sends nothing, and costs one more question to the system each second. A new
 **An outside dose at a server that has heard no phone (no fix is possible).** Take a last stamp of noon, and a clock that says 10:00. In one history the earlier server was two hours fast. In the other this one is two hours slow.
 The disk, the clock and the request are the same in both, so any rule mistimes the dose in one. The server goes by the later time, which never makes the next dose due early.
 
-**Ties between two lone phones (open).** [The one attempt](../edges-in-the-fold.md) failed, and no other has been made. `TestALonePhonesWriteSaysThatItHadNoServer` is expected to fail.
+**Ties between two lone phones (fixed).** Every write with no server now has `NoServer`, so the fold orders it by edges and clocks, and not by which phone was stamped first.
+[The first attempt](../edges-in-the-fold.md) had tipped a test of a rebuild's bytes over its limit, and that test now passes with the flag. The test is `TestALonePhonesWriteSaysThatItHadNoServer`.

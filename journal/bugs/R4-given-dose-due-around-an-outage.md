@@ -23,4 +23,7 @@ After an outage, the first dose of each order says Ask if given in a ward whose 
 **The screens' 25 s stay open.** Over twelve moments of leaving, a chart took 19 to 24 s to doubt the dose with a server, and 15 to 25 s with none.
 Some wait cannot be avoided. In one history a phone is in reach and between two messages. In the other it has left and given the dose. Until its next message is due, every other device has had the same from it: nothing.
 A build that doubted both after 2 s had a healthy ward's dose in doubt for 14% of the time with a server and 77% with none, and put the ordinary day at 3.2%.
-But the wait's length follows from how often phones speak, which is a choice of airtime and battery. Speaking more often was not tried. So `TestABoardDoubtsADoseSoonAfterItsPhoneLeavesReach` is expected to fail.
+But the wait's length follows from how often phones speak, which is a choice of airtime and battery. Speaking more often was not tried.
+
+**It is now a limit of promise 12.** `TestABoardDoubtsADoseSoonAfterItsPhoneLeavesReach` demands that the form names the phone for as long as the board is behind.
+[The table of who has been heard](../who-has-been-heard.md) has since replaced the fixes of the second and fourth rows.

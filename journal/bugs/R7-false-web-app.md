@@ -22,7 +22,7 @@ A browser with the old certificate goes on working. One with only the new refuse
 
 **What is left.** A browser that keeps the old certificate. A key that needs the PIN would not help, since the false page can ask for the PIN. The Android app and `phone app` carry their own screens, and are not affected.
 
-**Tests.** `web/test/falseapp.test.js` plays both fixes in Chromium, the second through two changes of kit. Each was seen to fail without its fix. Its part with the old certificate is expected to fail, for good.
+**Tests.** `web/test/falseapp.test.js` plays both fixes in Chromium, the second through two changes of kit. Each was seen to fail without its fix. Its part with the old certificate is the control: the thief must succeed there. That is a limit of promise 7.
 `TestAKitsAuthorityAdmitsTheServersOfLaterKitsAndOfNoEarlierOne` crosses 13 kits, and `TestTheNewKitsCertificateIsGivenOnlyOnceTheChangeIsFinished` runs real servers.
 
 **A wrong guess.** The first run found no hole. The revoked server was only holding back updates while it waited for its phones.

@@ -74,3 +74,7 @@ With 5 s of no Wi-Fi in real time, 40 s into an outage, copies took 13 s at p99,
 
 **Cost.** At a site of 24 phones or more, an offer that a phone's only hub really loses goes again up to 10 s later. While a hub's answers have no posts, its members' apps count colleagues as unheard.
 On five seeds of the tests' crowd, that change alone cut the sum of the waits for copies by 5 to 43%, and raised that for colleagues' records by 11 to 47%. We kept it, since only an uncopied write can be lost.
+
+## Since then
+
+The jam rules and the timers that they restrained are deleted. See [senders go by the channel](../senders-go-by-the-channel.md). `TestACrowdCatchesUpSoonAfterAFaultOfTheChannel` passes, for copies and for colleagues' records.

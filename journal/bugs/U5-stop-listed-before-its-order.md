@@ -12,12 +12,16 @@
 
 **Cost.** A backlog is about 3% larger. Decoded pages note their edges, so all are decoded once more after the upgrade. Outages that 0.7.0 stored are listed by the edges that they have, so their exports can change order.
 
-## What stays open
+## Two cases that it left
 
 **A record between two is lost.** C names only B, and B is destroyed. Whether B had named A, or A came after C, the surviving records are the same. So only more edges can fix it.
 That was the first attempt above, which added 76% where 10% is allowed.
+So it is a limit of promise 3. C names B, so the chart is marked while B is missing, and an A and a C that disagree are in dispute: `TestAChartIsMarkedWhileTheRecordThatOrdersTwoOthersIsLost`.
 
-**A write follows over 16 records** of which none had seen another. With the limit raised to 180, a write after 17 was in order.
-But an edge takes 13 bytes, so from 158 the write's fields are too large to be valid, and near that they leave no room for a server's notes. Release 0.7.0 also takes an event with 17 for malformed. It was not kept.
+**A write follows over 16 records** of which none had seen another: this is fixed. The 16 now bound only the edges that a chart's rules ask for. Every record that no other follows is named as well, and the fields may be 18 KiB in place of 1.
+That is room for 1,024 phones that each wrote on one chart unseen, where a hub serves 512. An ordinary write is no larger, since staff who take turns leave one such record.
+A first attempt raised only the count, to 180, and ran out of bytes at 158.
 
-The two tests in `clinic/shown_known_test.go` are expected to fail.
+A linking record that names the rest needs no larger field. But it would be a record that nobody wrote, in every export, and its loss would be one more lost middle. It was not built.
+
+The test is `TestAWriteFollowsTheRecordsOfManyPhonesThatHadNotSeenEachOthers`.

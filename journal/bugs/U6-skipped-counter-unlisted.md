@@ -15,7 +15,7 @@ Nothing says whose chart it is, so every chart is marked. Once it is written off
 
 **Cost.** A site whose written-off phone left a hole now says `gaps` until those are written off too.
 
-## A former site's phones (open)
+## A former site's phones (a limit)
 
 Their holes are listed only if the export named them. Today's exports do ([N1013](N1013.md)), and those up to 0.7.0 do not.
 
@@ -24,4 +24,4 @@ The site that imported it then listed a missing record, and marked the chart as 
 
 **No rule can do better with such a file.** A write that was lost leaves the same hole as one that was rejected. Upgrade the old site before exporting it.
 
-`TestAHoleInTheCountersOfAFormerSitesPhoneIsListed` is expected to fail.
+It is a limit of promise 4. `TestAHoleThatAnOldExportDoesNotNameIsListedOnceItsSiteIsUpgradedAndExportedAgain` tests the remedy.

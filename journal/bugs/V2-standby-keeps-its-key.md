@@ -12,7 +12,13 @@
 
 **What failed, or was set aside.** Locking at once in an upgrade from 0.6.0 was not built: no phone has the secret yet, so the standby could not take over.
 
-**Cost.** Such a standby must be switched on a second time.
+## The rest of it
 
-**Open.** The same is so of one that is prepared before three phones have joined. `TestAStandbyThatIsPutAwayBeforeItsLeaderIsLockedKeepsNoKey` is expected to fail.
-A machine that is off cannot be changed, and one that locked itself sooner could need the kit when it is called on.
+One that was prepared before three phones had joined, or early in an upgrade, still kept its key. We had thought that locking it sooner could make it need the kit when it was called on.
+That was wrong. A leader waits for three phones because it must restart with any of them away. A standby does nothing until a phone comes, and every phone that has met a server of this release has the secret.
+
+So a standby now locks its disk as soon as it hears a leader. Refusing to prepare one until the leader is locked was the other option. It would leave a site of two phones with no standby, and would have to undo a folder that already had the key.
+
+**Tests.** `TestAStandbyThatIsPutAwayBeforeItsLeaderIsLockedKeepsNoKey`, which was expected to fail, and `TestAStandbyOfASmallSiteTakesOverWithNoKit`.
+
+**Left.** In a change of kit, a standby yields to the old kit's secret for as long as its leader does, since some phones have no other. The console warns until it is switched on again.

@@ -16,3 +16,5 @@
 
 **Why that rest has no fix.** In one history, the night shift makes a replacement with the old kit, and revokes a phone on it. In the other, the kit's thief does the same. The records and their certificates are alike, and neither server is known to the change.
 Putting the first in force puts the second in force too, and the thief can then shut out every phone, again and again. The same test holds that he cannot.
+
+It is a limit of promise 7. `TestAChangeOfKitHoldsTheRevocationOfAServerThatItNeverHeardOfUntilItIsMadeAgain` tests the remedy.

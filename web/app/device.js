@@ -51,7 +51,23 @@ export const fetchFromServer = (address, path, signal) => fetch(address + path, 
 export const slipInAddress = () => `https://${location.host}/${location.hash}`;
 
 /** Asks the device never to clear the records when it is short of room, and resolves to whether it agrees. */
-export const persist = () => navigator.storage.persist();
+export const persist = async () => (await navigator.storage?.persist?.()) ?? false;
+
+/** Whether the browser lets a page run the engine and keep records. Lockdown Mode, and blocking a site's data, do not. */
+export function mayKeepRecords() {
+  try {
+    return [
+      self.WebAssembly,
+      self.indexedDB,
+      self.caches,
+      navigator.serviceWorker,
+      navigator.locks,
+      localStorage,
+    ].every(Boolean);
+  } catch {
+    return false; // even to name one may be forbidden
+  }
+}
 
 /**
  * Deletes a site's records and charts. The engine must have been stopped.

@@ -1,5 +1,5 @@
 // How an order stands, in words, for the screens and the papers alike.
-import { t } from "../common/messages.js";
+import { t, term } from "../common/messages.js";
 import { siteNow, when } from "./time.js";
 import { dotted } from "./words.js";
 /** @import { Order } from "./types.js" */
@@ -57,6 +57,7 @@ export function orderTimes(order, time = when) {
     ends_at && t(ended ? "order.ended" : "order.until", { time: time(ends_at) }),
     unread_every && t("order.unread_every", { text: unread_every }),
     unknown_why && unknown_why !== "timing" && t(`order.doubt.${unknown_why}`),
+    order.ask && t("order.ask_phones", { phones: order.ask }),
     expected_at && expected_at <= now && t("order.ask", { time: time(expected_at) }),
   );
 }
@@ -66,6 +67,6 @@ export function orderTimes(order, time = when) {
  * @param {Order} order
  */
 export const orderCautions = ({ allergy, unchecked }) => ({
-  allergy: allergy && t("order.allergy", { substance: allergy }),
+  allergy: allergy && t("order.allergy", { substance: term("class", allergy) }),
   unchecked: unchecked && t("order.unchecked"),
 });

@@ -1,8 +1,9 @@
 // The page's side of the Go engine, which runs in a worker.
+import { framed, unframed } from "./framing.js";
 import { linkToHub } from "./hub-link.js";
 import { worded, wordedError } from "./phrases.js";
 import { settings } from "./settings.js";
-/** @import { Calls } from "./types.js" */
+/** @import { Calls, FileCalls } from "./types.js" */
 
 /** @type {Worker | undefined} */
 let worker;
@@ -37,16 +38,33 @@ export function stopEngine() {
  * @param {Parameters<Calls[Method]>} argument
  * @returns {Promise<ReturnType<Calls[Method]>>}
  */
-export function call(method, ...argument) {
+export const call = (method, ...argument) => send(method, JSON.stringify(argument[0] ?? null));
+
+/**
+ * Calls a method that takes or gives a picture's file, which crosses as it is.
+ * @template {keyof FileCalls} Method
+ * @param {Method} method
+ * @param {Parameters<FileCalls[Method]>[0]} argument
+ * @param {Uint8Array} [file]
+ * @returns {Promise<{ answer: ReturnType<FileCalls[Method]>, file: Uint8Array<ArrayBuffer> }>}
+ */
+export const callWithFile = (method, argument, file) => send(method, framed(argument, file));
+
+/**
+ * @param {string} method
+ * @param {string | Uint8Array<ArrayBuffer>} argument
+ * @returns {Promise<any>}
+ */
+function send(method, argument) {
   const id = ++lastId;
-  worker?.postMessage({ id, method, argument: JSON.stringify(argument[0] ?? null) });
+  worker?.postMessage({ id, method, argument }, typeof argument === "string" ? [] : [argument.buffer]);
   return new Promise((resolve, reject) => waiting.set(id, { resolve, reject }));
 }
 
-/** @param {MessageEvent<{ id: number, result: string, error: string }>} answer */
+/** @param {MessageEvent<{ id: number, result: string | Uint8Array<ArrayBuffer>, error: string }>} answer */
 function takeAnswer({ data: { id, result, error } }) {
   const caller = waiting.get(id);
   waiting.delete(id);
   if (error) caller?.reject(new Error(wordedError(error)));
-  else caller?.resolve(worded(JSON.parse(result)));
+  else caller?.resolve(typeof result === "string" ? worded(JSON.parse(result)) : unframed(result));
 }

@@ -40,6 +40,7 @@ function askForLink(link, problem) {
       problem !== "" && h("p", { class: "problem", role: "alert" }, problem),
       needsSlip && scanner(input, () => given(input.value)),
       h("form", { onsubmit }, h("label", {}, t("join.link"), input), h("button", { class: "primary" }, t("join.join"))),
+      link === "" && otherSites().length === 0 && h("p", {}, t("moved.joined_before", { scan: t("moved.scan") })),
       otherSites().map(([store, { name }]) =>
         button(
           t("sites.go_back", { site: name || t("sites.earlier") }),

@@ -2,24 +2,27 @@
 import { h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { watchServer } from "./alarm.js";
+import { batteryLow } from "./battery.js";
 import { showCarer } from "./carer.js";
 import { cover, covered } from "./cover.js";
-import { secureSettings } from "./device.js";
+import { mayKeepRecords, secureSettings } from "./device.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, openedRelease, updateNeeded } from "./install.js";
 import { join } from "./join.js";
+import { loadKinds } from "./kinds.js";
 import { followWording, loadLanguage } from "./language.js";
 import { lock, watchLock } from "./lock.js";
 import { current, refresh } from "./navigation.js";
 import { button } from "./parts.js";
 import { recording } from "./record.js";
-import { rest } from "./rest.js";
+import { attended, rest } from "./rest.js";
 import { followRole } from "./role.js";
 import { showSite } from "./site-bar.js";
-import { checkName, eraseSite, hasMoved, takeSlip } from "./sites.js";
+import { checkName, eraseSite, hasJoined, hasMoved, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
+import { showUnfinished } from "./unfinished.js";
 import { reason } from "./words.js";
 /** @import { Status } from "./types.js" */
 
@@ -61,7 +64,12 @@ function waitForTab(takeOver) {
 /** Lets the engine do a little of its work. Under a form it does only what cannot delay the write. */
 async function work() {
   const screen = covered() ? undefined : current();
-  status = await call("work", { visible: !document.hidden, focus: screen?.focus });
+  status = await call("work", {
+    visible: !document.hidden,
+    attended: attended(),
+    focus: screen?.focus,
+    battery_low: batteryLow(),
+  });
   followSite(status);
   followRole(status);
   if (status.news) screen?.hear?.(status.news);
@@ -89,10 +97,11 @@ async function keepUp() {
   }
 }
 
-/** Acts on a slip that is scanned on a phone that has joined a site. */
-async function followSlip() {
-  const link = takeSlip();
+/** Acts on what the camera app has scanned on a phone that has joined a site: a slip, or a server's code. */
+async function followLink() {
+  const [link, server] = [takeSlip(), new URLSearchParams(location.hash.slice(1)).get("server")];
   history.replaceState(null, "", "/");
+  if (server) await call("lookAt", server).catch(() => {}); // the banner goes on saying that there is no server
   if (link === "") return;
   const { offerSlip } = await import("./screens/sites.js");
   await offerSlip(link, () => status);
@@ -116,12 +125,13 @@ async function main() {
   }
   followSite(status);
   followRole(status);
-  await followWording(status);
+  await Promise.all([followWording(status), loadKinds()]);
   const unlocked = lock();
   await (await screens).showTabs(() => status);
+  showUnfinished();
   performance.mark("ready");
-  addEventListener("hashchange", followSlip);
-  await Promise.all([keepUp(), unlocked, askToPersist(), followSlip(), keepInstalled(() => status)]);
+  addEventListener("hashchange", followLink);
+  await Promise.all([keepUp(), unlocked, askToPersist(), followLink(), keepInstalled(() => status)]);
 }
 
 /** Fetches the app, however many phones are ahead of this one, and starts it. */
@@ -137,4 +147,11 @@ async function firstOpening() {
   await main().catch(fail);
 }
 
-void loadLanguage().then(() => (installed() ? main().catch(fail) : firstOpening()));
+function start() {
+  if (!mayKeepRecords()) return halt(t("start.forbidden"), t("start.forbidden_advice"));
+  // A phone that has joined goes on, under the warning, since it may have records to hand over.
+  if (document.documentElement.matches(".too-old") && !hasJoined()) return;
+  return installed() ? main().catch(fail) : firstOpening();
+}
+
+void loadLanguage().then(start);

@@ -1,9 +1,10 @@
 // Screens form a stack, which the phone's own back button pops. No patient appears in the browser's history.
-import { fill, h } from "../common/dom.js";
+import { fill, h, keepDetails } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { carerButton } from "./carer.js";
 import { button, closeRestricted, part } from "./parts.js";
 import { mayWrite } from "./role.js";
+import { noteUnfinished } from "./unfinished.js";
 import { reason } from "./words.js";
 /** @import { Child } from "../common/dom.js" */
 /** @import { Entity } from "./types.js" */
@@ -19,6 +20,12 @@ import { reason } from "./words.js";
  * @property {Entity} [focus] It is a form about this chart.
  * @property {(news: string[]) => void} [hear] Takes what others have just written on that chart.
  * @property {string} [unrecorded] What going back would lose.
+ */
+
+/**
+ * Gives the screen of a patient. The parts of a chart that lead to another chart are handed one, since they may not
+ * import the screen that imports them.
+ * @typedef {(key: string) => Screen} ScreenOf
  */
 
 /** @type {Screen[]} */
@@ -38,8 +45,13 @@ addEventListener("input", ({ target }) => {
   if (screen?.focus && part("screen").contains(/** @type {Node} */ (target)))
     screen.unrecorded ??= t("form.typed_unrecorded");
 });
+addEventListener("visibilitychange", noteWhatIsUnrecorded);
 addEventListener("pointerdown", () => (pressed = true));
 for (const name of ["pointerup", "pointercancel"]) addEventListener(name, () => (pressed = false));
+
+function noteWhatIsUnrecorded() {
+  noteUnfinished(document.hidden ? stack.find((screen) => screen.unrecorded)?.title : undefined);
+}
 
 /** The screen on show. */
 export const current = () => stack.at(-1);
@@ -112,6 +124,7 @@ async function show() {
   const screen = current();
   if (!screen) return;
   closeRestricted();
+  noteWhatIsUnrecorded();
   part("screen").ariaBusy = "true"; // the last screen stays on show until this one is ready
   const drawn = await content(screen);
   if (screen !== current()) return;
@@ -138,6 +151,7 @@ export async function refresh(urgent = false) {
   if (!urgent && performance.now() - drawnAt < (screen.restMs ?? 0)) return false;
   const drawn = await content(screen);
   if ((pressed && !urgent) || screen !== current()) return false;
+  keepDetails(part("screen"), drawn);
   if (!drawn.isEqualNode(part("screen").firstChild)) redraw(drawn);
   if (drawing === 0) screen.seen?.();
   return true;

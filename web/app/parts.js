@@ -80,7 +80,8 @@ export function bedOf({ place, home, claimed, claimed_beds = [] }, boardsWard) {
 }
 
 /** @param {Summary} patient */
-export const substances = (patient) => say(distinct(patient.allergies.map((allergy) => allergy.substance)));
+export const substances = (patient) =>
+  say(distinct(patient.allergies.map(({ substance }) => term("class", substance))));
 
 /**
  * Who a patient is, and what they must not be given. It heads the chart and every form.

@@ -26,16 +26,17 @@ export const recording = () => underWay > 0;
  * Resolves once the write is on this phone's disk. The engine keeps one write for each `form`, however often it is sent.
  * @param {Write} write
  * @param {() => Promise<unknown>} [first] Makes a write that this one names.
+ * @param {Write[]} [rest] The form's further writes.
  */
-export async function record(write, first) {
+export async function record(write, first, rest = []) {
   const recorder = await carer();
   const { by } = write.body;
-  const body = { ...write.body, ...(by && by !== recorder ? { recorder } : { by: recorder }) };
+  const signature = by && by !== recorder ? { recorder } : { by: recorder };
   const patience = setTimeout(showStuck, stuckMs);
   underWay++;
   try {
     await first?.();
-    await call("write", { ...write, body });
+    for (const one of [write, ...rest]) await call("write", { ...one, body: { ...one.body, ...signature } });
   } finally {
     clearTimeout(patience);
     if (--underWay === 0) stuck.remove();

@@ -18,16 +18,18 @@ function attend() {
   touched = performance.now();
 }
 
+/** Whether somebody is taken to be waiting on the screen. */
+export const attended = () => !document.hidden && performance.now() - touched < attendedMs;
+
 /**
  * Resolves when the next turn is due. Turns are far apart only while the charts are current, or cannot become so, and nobody is at the screen.
  * @param {Status} status
  * @param {boolean} formOpen
  */
 export function rest(status, formOpen) {
-  const attended = formOpen || performance.now() - touched < attendedMs;
   const catchingUp = status.online ? status.lacks !== "" : status.copies.in_touch;
   return new Promise((rested) => {
     wake = () => rested(undefined);
-    setTimeout(wake, attended || catchingUp ? briskMs : leisurelyMs);
+    setTimeout(wake, formOpen || attended() || catchingUp ? briskMs : leisurelyMs);
   });
 }

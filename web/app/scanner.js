@@ -32,7 +32,7 @@ async function watch(video) {
     video.srcObject = stream;
     for (await video.play(); video.offsetParent; await new Promise((rested) => setTimeout(rested, restMs))) {
       const text = await read(video);
-      if (text) return text;
+      if (text && !text.startsWith("WIFI:")) return text; // the poster has that beside the server's code
     }
     return "";
   } finally {

@@ -20,6 +20,7 @@ import { storeSettings, storedSettings } from "./device.js";
  * @property {string} [language] The tag of the language that was chosen.
  * @property {boolean} alwaysOn
  * @property {{ salt: string, hash: string }} [pin]
+ * @property {{ title: string, at: number }} [unfinished] A form that was open when the app went out of sight.
  * @property {number} wrongPins In a row.
  * @property {Record<string, number | undefined>} wrongOwnPins The same, for each carer's own PIN.
  */

@@ -23,11 +23,11 @@ async function tryPin(name, pin, notice) {
   if (wrong >= freeTries) {
     fill(notice, t("roles.slowed"));
     await new Promise((over) => setTimeout(over, pauseMs));
-    if (!notice.isConnected) return false;
+    if (!notice.isConnected) return "wrong";
   }
-  const right = await call("signIn", { name, pin: plainDigits(pin) });
-  change({ wrongOwnPins: { ...settings().wrongOwnPins, [key]: right ? undefined : wrong + 1 } });
-  return right;
+  const verdict = await call("signIn", { name, pin: plainDigits(pin) });
+  change({ wrongOwnPins: { ...settings().wrongOwnPins, [key]: verdict === "right" ? undefined : wrong + 1 } });
+  return verdict;
 }
 
 /**
@@ -50,9 +50,9 @@ export async function signIn(pinOptional, noteUser) {
   async function onsubmit(event) {
     event.preventDefault();
     submit.disabled = true;
-    const right = await tryPin(await call("findCarer", name.value), pin.value, notice);
-    if (right) await finish();
-    else fill(notice, t("roles.wrong"));
+    const verdict = await tryPin(await call("findCarer", name.value), pin.value, notice);
+    if (verdict === "right") await finish();
+    else fill(notice, t(verdict === "unchecked" ? "roles.unchecked" : "roles.wrong"));
     submit.disabled = false;
     pin.value = "";
   }

@@ -22,6 +22,9 @@ export const hasMoved = () => settings().store !== store;
 /** The site that the phone is working in, if its name is known. @returns {Site | undefined} */
 export const currentSite = () => settings().sites[store];
 
+/** Whether the phone has joined any site from this address, or has asked to. */
+export const hasJoined = () => Object.keys(settings().sites).length > 0;
+
 /** The sites that the phone has left, each with the name of its store. */
 export const otherSites = () => Object.entries(settings().sites).filter(([name]) => name !== store);
 

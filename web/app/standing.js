@@ -3,7 +3,8 @@ import { fill, h } from "../common/dom.js";
 import { t } from "../common/messages.js";
 import { screenMaySleep } from "./alarm.js";
 import { persist } from "./device.js";
-import { part } from "./parts.js";
+import { current, open } from "./navigation.js";
+import { button, part } from "./parts.js";
 import { clockLines } from "./time.js";
 import { when } from "./words.js";
 /** @import { State, Status } from "./types.js" */
@@ -64,15 +65,16 @@ function serverLine(status) {
 /** @param {Status} status */
 function noServerLine({ as_of, local, sending, copies }) {
   const uncopied = local + sending - copies.copied;
+  const onlyHere = uncopied - copies.shared;
   if (uncopied === 0) allCopiedAt = performance.now();
   const copying = copies.in_touch && performance.now() - allCopiedAt < copyingMs;
   const sentences = [
     copies.in_touch ? t("banner.in_touch") : t("banner.no_server"),
     copies.alone && !copies.in_touch && t("banner.alone"),
     as_of && !copies.in_touch && t("banner.as_of", { time: when(as_of) }),
-    uncopied > 0 && !copying
-      ? t(sending > 0 ? "banner.maybe_only_here" : "banner.only_here", { n: uncopied })
-      : t("banner.keep_working"),
+    onlyHere > 0 && !copying && t(sending > 0 ? "banner.maybe_only_here" : "banner.only_here", { n: onlyHere }),
+    copies.shared > 0 && !copying && t("banner.too_few", { n: copies.shared }),
+    (uncopied <= 0 || copying) && t("banner.keep_working"),
   ];
   return sentences.filter(Boolean).join(" ");
 }
@@ -86,14 +88,27 @@ function update(element, children) {
   if (children.map((child) => child.textContent).join("") !== element.textContent) fill(element, children);
 }
 
+/** Not over a form, which would lose what has been typed. The button stays there, so that the form does not shift. */
+const mayScan = () => !current()?.focus && current()?.title !== t("more.address_title");
+
+async function scanAddress() {
+  const { addressScreen } = await import("./screens/address.js");
+  if (mayScan()) await open(addressScreen(true));
+}
+
+/** @param {Status} status */
+const mayHaveMoved = ({ heard, refused, no_room }) => !heard && !refused && !no_room && performance.now() >= graceMs;
+
 /** @param {Status} status */
 export function showStanding(status) {
   online = status.online;
-  const lines = [serverLine(status), ...clockLines(status), status.reading && t("banner.reading")];
-  update(
-    part("banners"),
-    lines.filter(Boolean).map((line) => h("p", {}, line)),
-  );
+  const [server, scan] = [serverLine(status), mayHaveMoved(status) && button(t("moved.scan"), scanAddress)];
+  const others = [...clockLines(status), status.reading && t("banner.reading")].filter(Boolean);
+  update(part("banners"), [
+    ...(server ? [h("div", {}, h("p", {}, server), scan)] : []),
+    ...others.map((line) => h("p", {}, line)),
+  ]);
+  part("banners").querySelector("button")?.toggleAttribute("disabled", !mayScan());
   if (status.last && part("receipt").hasChildNodes())
     update(part("receipt"), [h("span", {}, t("form.recorded")), stateTag(status.last)]);
 }

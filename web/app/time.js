@@ -74,6 +74,10 @@ export function when(ms) {
   return date === site.date.format(siteNow()) ? time : t("time.dated", { date, time });
 }
 
+/** @param {number} ms */
+export const dateOf = (ms) =>
+  Number.isNaN(new Date(ms + hourMs).getTime()) ? t("time.impossible") : site.date.format(ms);
+
 /**
  * A time with its date, even if that is today.
  * @param {number} ms
@@ -97,14 +101,17 @@ function timeOfDay(ms) {
 }
 
 /**
- * A length of time, roughly.
+ * A length of time: to the minute for the first 12 hours, in which a tourniquet or a dose is judged, and then in whole
+ * hours or days.
  * @param {number} ms
  */
 export function span(ms) {
   const minutes = Math.round(Math.abs(ms) / 60_000);
-  if (minutes < 115) return t("time.minutes", { n: minutes });
-  if (minutes < 48 * 60) return t("time.hours", { n: Math.round(minutes / 60) });
-  return t("time.days", { n: Math.round(minutes / 1440) });
+  if (minutes < 120) return t("time.minutes", { n: minutes });
+  if (minutes < 12 * 60 && minutes % 60 > 0)
+    return t("time.hours_minutes", { hours: Math.floor(minutes / 60), minutes: minutes % 60 });
+  if (minutes < 48 * 60) return t("time.hours", { n: Math.floor(minutes / 60) });
+  return t("time.days", { n: Math.floor(minutes / 1440) });
 }
 
 /**

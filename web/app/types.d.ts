@@ -1,8 +1,8 @@
 // What Go's internal/service/app answers, as JSON. Times are Unix milliseconds.
 
 export type Entity = { type: string; key: string };
-export type State = "local" | "copied" | "stamped" | "safe" | "refused" | "posted";
-export type Body = Record<string, string | string[] | number | boolean | undefined>;
+export type State = "local" | "shared" | "copied" | "stamped" | "elsewhere" | "safe" | "refused" | "posted";
+export type Body = Record<string, string | string[] | Answer[] | AnsweredItem[] | number | boolean | undefined>;
 export type Write = Entity & { kind: string; also?: Entity[]; body: Body; form: string };
 
 export interface Status {
@@ -30,7 +30,7 @@ export interface Status {
   bytes: number;
   local: number;
   sending: number;
-  copies: { in_touch: boolean; alone: boolean; copied: number; carried: number };
+  copies: { in_touch: boolean; alone: boolean; copied: number; shared: number; carried: number };
   last?: State;
   inbox: number;
   reading: boolean;
@@ -125,6 +125,7 @@ export interface Flowsheet {
   chart: Chart;
   vitals: Column[];
   fluids: Balance[];
+  fluids_in_doubt: number;
   labs: Column[];
   other_results: Dated[];
   earlier: number;
@@ -181,9 +182,11 @@ export interface Row extends Summary {
   shares_bed?: boolean;
   /** The kinds of those that are hazards. */
   hazards?: string[];
+  /** The drugs of the referred orders that nobody has continued or declined. */
+  offered?: string[];
 }
 
-export type Due = { drug: string; at: number; until?: number; allergy?: string };
+export type Due = { drug: string; at: number; until?: number; allergy?: string; ask?: string[] };
 
 export interface Order {
   id: string;
@@ -198,7 +201,20 @@ export interface Order {
   unchecked?: boolean;
   allergy?: string;
   due_state: "yes" | "no" | "unknown";
-  unknown_why?: "lost" | "offline" | "rebuilding" | "unheard" | "unfiled" | "parted" | "referred" | "timing" | "clock";
+  unknown_why?:
+    | "lost"
+    | "offline"
+    | "rebuilding"
+    | "unheard"
+    | "unfiled"
+    | "parted"
+    | "resent"
+    | "unconfirmed"
+    | "referred"
+    | "timing"
+    | "clock";
+  /** The first few silent phones that may hold a later dose. */
+  ask?: string[];
   expected_at?: number;
   not_before?: number;
   recent_doses?: { at: number; amount: number; unit: string }[];
@@ -250,13 +266,20 @@ export interface Chart extends Page, Summary {
   report_items?: string[];
   /** Newest first. */
   photos: Photo[];
+  items: Item[];
+  /** The records that have the latest result of some test, in order of care. */
+  labs: Dated[];
+  /** Of the last 24 hours, in ml. */
+  fluids?: { in: number; out: number; in_doubt?: boolean };
   /** The phones that may have given a dose unseen, while there is a hub and no server. */
   unheard?: { name: string; since: number }[];
 }
 
 /** Something to be done for a patient. */
 export interface Task {
-  kind: "dose" | "observations" | "tourniquet" | "packs" | "theatre" | "referral" | "other";
+  kind: "dose" | "observations" | "tourniquet" | "packs" | "theatre" | "referral" | "offer" | "lab" | "xray" | "other";
+  /** What a request asks for. */
+  tests?: string[];
   due: number;
   since?: number;
   text?: string;
@@ -267,17 +290,51 @@ export interface Task {
   allergy?: string;
 }
 
+/** A line of the site's table of tests. */
+export type Test = { name: string; panel: string; xray?: boolean; unit: string; low?: number; high?: number };
+/** One drug of an order set. With no shape, it is given now. */
+export type SetLine = { set: string; drug: string; dose: string; route: string; shape?: string; every_h?: number };
+
 export type DueRow = Task & {
   patient: Pick<Summary, "key" | "name" | "alias" | "triage" | "flag" | "place" | "home" | "claimed" | "claimed_beds">;
 };
 
-export type Offer = { origin: string; text: string; body: Body };
+export type Offer = { origin: string; text: string; body: Body; in_doubt?: boolean };
 /** What a referral says of itself. */
 export type Cover = { wristband: string; name: string; made: number; complete: boolean };
 /** Its file is in base 64. */
-export type ReferralToAdmit = { file: string; code: string; carer: string };
+export type ReferralToAdmit = { file: string; code: string; carer: string; answers: Record<string, string> };
+/** What a referral, or a chart that may be its patient's, says of who they are. */
+export interface Person {
+  wristband: string;
+  name: string;
+  alias?: string;
+  sex?: string;
+  age?: string;
+  born?: string;
+  blood_group?: string;
+  complaint?: string;
+  allergies: string[];
+  place?: Summary["place"];
+  arrived?: number;
+  discharged?: string;
+  answer?: string;
+}
+/** What taking a referral in would do. */
+export type Intake = {
+  cover: Cover;
+  text: string;
+  patient: string;
+  notice?: string;
+  new: number;
+  referred: Person;
+  questions: Person[];
+};
 
-export type Photo = { picture: string; text: string; at: number };
+/** A problem, a device or the like. A record that ends it repeats its `body`, and gives its `name` in `closes`. */
+export type Item = { kind: string; name: string; body: Body; text: string; since: number; until?: number };
+
+export type Photo = { picture: string; text: string; at: number; bytes?: number };
 export type Dated = { at: number; text: string; by: string };
 export type Course = { doses: number; first: number; last: Dated };
 
@@ -287,8 +344,11 @@ export interface Paper extends Chart {
   arrived?: number;
   discharge?: Dated;
   operations: Dated[];
+  xrays: Dated[];
   blood: Dated[];
   courses: Course[];
+  /** The newest first, with the last column of each grid. */
+  answered: Answered[];
   notes: Dated[];
   earlier_notes: number;
   /** The fields of this stay's last referral. */
@@ -321,14 +381,20 @@ export interface Unit {
 export interface Label {
   number: string;
   code: string;
-  patient?: string;
-  receiving?: boolean;
-  product?: string;
-  expires?: unknown;
-  moving?: "out" | "back" | "away";
-  /** When that was done, if it is being written up afterwards. */
-  at?: number;
 }
+
+/** One thing that a form's check has found. Go's internal/clinic/finding is the other side. */
+export interface Finding {
+  code: string;
+  level: "danger" | "question" | "note";
+  cause?: string;
+  text: string;
+  /** An answer that staff may tick. */
+  option?: string;
+}
+
+/** What a record stores of a finding. The answer is a danger's reason, or a question's option. */
+export type Answer = Pick<Finding, "code" | "level" | "cause"> & { answer?: string };
 
 export interface Match {
   left?: boolean;
@@ -379,7 +445,77 @@ export interface Statement {
   release: Release;
 }
 
+/** What the screens use of a kind's descriptor. Go's internal/clinic/kinds says what each part means. */
+/** A message's key, or words that are ready to show. */
+export type Wording = string | { words: string };
+
+export interface Descriptor {
+  kind: string;
+  traits?: string[];
+  report?: string[];
+  fields?: Field[];
+  form?: {
+    title: Wording;
+    button?: string;
+    buttons: { chart?: number; trends?: number; bar?: number };
+    rows: { heading?: Wording; hint?: Wording; fields?: string[] }[];
+    addendum?: string;
+  };
+  list?: { heading: string; since: string; until: string; close: string };
+  line?: { parts?: { fields: string[] }[] };
+}
+
+export interface Field {
+  name: string;
+  /** A field that is on no form may have another. */
+  type: "string" | "text" | "decimal" | "quantity" | "dateTime" | "date" | "time" | "choice" | "boolean";
+  label?: Wording;
+  named_by?: string;
+  required?: boolean;
+  rows?: number;
+  options?: string[];
+  terms?: string;
+  option_labels?: string;
+  /** Those that a quantity may be in. */
+  units?: string;
+  balance?: { route: string; out?: boolean };
+  // Only a site's own forms have the rest.
+  option_words?: Record<string, string>;
+  /** Any number of its options can be chosen. */
+  several?: boolean;
+  /** The option that it starts with can be taken back. */
+  optional?: boolean;
+  longest?: number;
+}
+
+/** An item of a filled-in form, which repeats its question. */
+export interface AnsweredItem {
+  linkId: string;
+  text: string;
+  type?: string;
+  unit?: string;
+  answer?: import("../common/questionnaire.js").Value[];
+  item?: AnsweredItem[];
+}
+
+/** A filled-in form or, if it has cells, a column of a grid. */
+export interface Answered extends Dated {
+  body: { form: string; version: string; title: string; on_paper?: boolean; item: AnsweredItem[] };
+  cells?: { question: string; answer: string }[];
+}
+
+/** Why a picture cannot be shown. It is `coming` while the server has yet to answer, and `late` if the server lacks it. */
+export type Lack = { lacks: string; coming?: boolean; late?: boolean };
+
+/** The calls that take or give a picture's file. */
+export interface FileCalls {
+  /** Gives the file's media type, or else why there is none. */
+  picture(which: { key: string; fetch: boolean; pressed: boolean }): { type: string } | Lack;
+  writePicture(where: { key: string; patient: string }): string;
+}
+
 export interface Calls {
+  kinds(): Descriptor[];
   /** Fails unless a server of the invitation's site signed it or, with no invitation, one of this phone's. */
   checkStatement(asked: { signed: string; link?: string }): Statement;
   slipAddress(link: string): string;
@@ -392,33 +528,46 @@ export interface Calls {
   /** The roster's spelling of a name, if one carer fits it. */
   findCarer(typed: string): string;
   /** Whether the PIN was that carer's. */
-  signIn(carer: { name: string; pin: string }): boolean;
+  signIn(carer: { name: string; pin: string }): "right" | "wrong" | "unchecked";
   useWithoutPin(name: string): void;
   openNote(note: { id: string; reason: string }): { body?: Body; needs_reason: boolean };
-  work(how: { visible: boolean; focus?: Entity }): Status;
+  work(how: { visible: boolean; attended?: boolean; focus?: Entity; battery_low?: boolean }): Status;
   reportItems(): ReportItem[];
+  labTests(): Test[];
+  orderSets(): SetLine[];
+  worklist(department: "lab" | "xray"): { rows: DueRow[]; uncounted: number };
+  siteForms(): import("../common/questionnaire.js").Questionnaire[];
+  answers(query: { key: string; lines: number }): { chart: Chart; answered: Answered[]; earlier: number };
   board(): Row[];
   boardTop(rows: number): { rows: Row[]; to_sort: Row[]; patients: number };
   due(which: { kind: string; rows: number }): { rows: DueRow[]; more: number; counts: Record<string, number> };
   find(text: string): Found;
-  checkWard(ward: string): { staffed: boolean; wards: string[] };
-  chart(which: { key: string; lines: number }): Chart;
+  places(ward: string): { wards: string[]; has_theatre: boolean; free_beds: string[] };
+  chart(which: { key: string; lines: number; tentative?: boolean }): Chart;
   overview(rows: number): Overview;
   flowsheet(which: { key: string; lines: number }): Flowsheet;
   /** Whether the patient is flagged before a set of vital signs, or would be after it. */
   bearsOnFlag(draft: { key: string; body: Body }): boolean;
   handover(): Chart[];
   paper(key: string): Paper;
-  refer(asked: { key: string; site: string; carer: string }): Cover & { text: string; file: string; code: string };
-  readReferral(asked: ReferralToAdmit): { cover: Cover; text: string; patient: string; notice?: string; new: number };
+  refer(asked: {
+    key: string;
+    site: string;
+    carer: string;
+    pictures: string[];
+  }): Cover & { text: string; file: string; code: string };
+  readReferral(asked: ReferralToAdmit): Intake;
+  /** When an offered order's next dose would be due or allowed, or 0. */
+  nextDose(asked: { key: string; origin: string }): number;
   /** Gives the patient's wristband here. */
   admit(asked: ReferralToAdmit): string;
-  /** Gives a JPEG in base 64, or else why not. */
-  picture(which: { key: string; pressed: boolean }): { jpeg?: string; lacks?: string };
+  /** The most bytes of a picture's file. */
+  largestImage(): number;
   units(): Unit[];
   unit(which: { key: string; lines: number }): Unit & Page;
   checkWristband(wristband: string): { wearer?: string; doubts: string[] };
-  checkUnit(label: Label): { key: string; warnings: string[] };
+  /** Gives what the phone may lack of it. */
+  lookUpUnit(number: string): string[];
   inbox(): Notice[];
   dismiss(id: string): void;
   shown(drawing: Drawing): void;
@@ -434,9 +583,10 @@ export interface Calls {
   /** Gives the text of the QR code in a picture, or nothing. The pixels are grey, in base 64. */
   scan(picture: { width: number; pixels: string }): string;
   unknown(): { key: string; alias: string };
-  warnings(draft: { write: Write; now: number }): string[];
-  drugNames(nothing: object): string[];
-  drugCoverage(typed: { drug: string; route: string; allergies: Summary["allergies"] }): string[];
+  check(draft: { write: Write; now: number; label?: Label }): { findings: Finding[]; unit?: string; bed?: string };
+  notes(draft: { write: Omit<Write, "form">; now: number }): string[];
+  drugNames(typed: string): string[];
+  drugClasses(): string[];
   readNumber(typed: string): number;
   /** Gives two moments for a time in the hour that repeats. */
   readTime(typed: string): number[];

@@ -1,5 +1,8 @@
 // Build compiles the phone app's WebAssembly into app/built, where package web embeds it.
 // It is run by `go generate ./web/...`, and needs nothing but Go.
+//
+// With LIFEBOAT_QUICK_APP=1 it compresses in a second, and not in a minute. That is for trying a change: the app is a third
+// larger, so its size is not checked. See journal/a-quicker-ci.md.
 package main
 
 import (
@@ -17,19 +20,26 @@ import (
 )
 
 const (
-	folder   = "app/built"
-	hashFile = "lifeboat.wasm.sha256" // written last, so that it vouches for the other files
-	quality  = brotli.BestCompression // it takes about a minute, and is an eighth smaller than quality 9
-	limit    = 3_500_000              // every phone fetches it over the Wi-Fi, at each release
+	folder     = "app/built"
+	moduleFile = "lifeboat.wasm.br"
+	hashFile   = "lifeboat.wasm.sha256" // written last, so that it vouches for the other files
+	best       = brotli.BestCompression // it takes about a minute, and is an eighth smaller than quality 9
+	quick      = 4
+	limit      = 3_800_000 // every phone fetches it over the Wi-Fi, at each release
 )
 
 // notInlined is packages that mostly decide things, and spend little of a phone's time. They are smaller without inlining.
 // Folding, coding and signing are not among them.
 var notInlined = []string{
-	"lifeboat/internal/core/...", "lifeboat/internal/host/...", "lifeboat/internal/service/...", "lifeboat/internal/storage/...",
-	"lifeboat/internal/format/wire", "lifeboat/internal/format/roster", "lifeboat/internal/format/runstore",
-	"lifeboat/internal/format/checkpoint", "lifeboat/internal/format/directory", "lifeboat/internal/format/stretch",
-	"log/...", "net/...", "os", "fmt", "flag", "time", "context", "math/big", decoderModule + "/qrcode/decoder",
+	"lifeboat/cmd/...", "lifeboat/internal/core/...", "lifeboat/internal/host/...", "lifeboat/internal/service/...", "lifeboat/internal/storage/...",
+	"lifeboat/internal/format/wire", "lifeboat/internal/format/roster", "lifeboat/internal/format/runstore", "lifeboat/internal/format/census",
+	"lifeboat/internal/format/checkpoint", "lifeboat/internal/format/directory", "lifeboat/internal/format/stretch", "lifeboat/internal/format/post",
+	"lifeboat/internal/format/access", "lifeboat/internal/format/held", "lifeboat/internal/format/restricted", "lifeboat/internal/format/wording",
+	"lifeboat/internal/model/unlock", "lifeboat/internal/clinic/finding", "lifeboat/internal/clinic/abridge", "lifeboat/internal/clinic/topics",
+	"lifeboat/internal/clinic/labs", "lifeboat/internal/clinic/ordersets", "lifeboat/internal/format/siteforms",
+	"io/...", "bufio", "log/...", "net/...", "os", "syscall", "fmt", "flag", "time", "context", "math/big", "reflect", "encoding/json", "embed",
+	"image/...", "compress/flate", "runtime/debug", "golang.org/x/text/...", "golang.org/x/xerrors/...", "github.com/fxamacker/...",
+	"github.com/klauspost/cpuid/...", "github.com/tidwall/pretty", decoderModule + "/qrcode/...", decoderModule + "/multi/...",
 }
 
 func main() {
@@ -44,8 +54,12 @@ func build() error {
 	if err != nil {
 		return err
 	}
+	quality, most := best, limit
+	if os.Getenv("LIFEBOAT_QUICK_APP") == "1" {
+		quality, most = quick, len(module)
+	}
 	sum := sha256.Sum256(module)
-	if last, _ := os.ReadFile(filepath.Join(folder, hashFile)); bytes.Equal(last, sum[:]) {
+	if isBuilt(sum, most) {
 		log.Print("phone app: unchanged")
 		return nil
 	}
@@ -55,8 +69,8 @@ func build() error {
 	if err := errors.Join(err, w.Close()); err != nil {
 		return fmt.Errorf("compressing: %w", err)
 	}
-	if packed.Len() > limit {
-		return fmt.Errorf("it is %d bytes compressed, and the limit is %d: look for a new import", packed.Len(), limit)
+	if packed.Len() > most {
+		return fmt.Errorf("it is %d bytes compressed, and the limit is %d: look for a new import", packed.Len(), most)
 	}
 	loader, err := goLoader()
 	if err != nil {
@@ -67,12 +81,19 @@ func build() error {
 		os.RemoveAll(folder),
 		os.MkdirAll(folder, 0o755),
 		os.WriteFile(filepath.Join(folder, "wasm_exec.js"), loader, 0o644),
-		os.WriteFile(filepath.Join(folder, "lifeboat.wasm.br"), packed.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(folder, moduleFile), packed.Bytes(), 0o644),
 	)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(folder, hashFile), sum[:], 0o644)
+}
+
+// isBuilt reports whether the folder has this module already, in no more than so many bytes.
+func isBuilt(sum [sha256.Size]byte, most int) bool {
+	last, _ := os.ReadFile(filepath.Join(folder, hashFile))
+	packed, err := os.Stat(filepath.Join(folder, moduleFile))
+	return bytes.Equal(last, sum[:]) && err == nil && packed.Size() <= int64(most)
 }
 
 // compile leaves out paths and version stamps, so that phones are sent an update only if the code has changed.

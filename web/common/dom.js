@@ -5,6 +5,9 @@ import { inOrder } from "./bidi.js";
 /** @typedef {Leaf | readonly (Leaf | readonly Leaf[])[]} Child Arrays are flattened; false, null and undefined vanish. */
 /** @typedef {Record<string, string | number | boolean | undefined | ((event: Event) => unknown)>} Attributes */
 
+/** Each <details> that its reader has opened or shut. @type {WeakSet<Element>} */
+const chosen = new WeakSet();
+
 /**
  * Makes an element. An attribute whose value is a function, such as onclick, becomes a listener.
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -21,7 +24,26 @@ export function h(tag, attributes = {}, ...children) {
     else if (value !== false && value !== undefined) element.setAttribute(name, value === true ? "" : String(value));
   }
   fill(element, ...children);
+  if (tag === "details") element.querySelector("summary")?.addEventListener("click", () => chosen.add(element));
   return element;
+}
+
+/**
+ * Opens or shuts each <details> of a new drawing as its reader has left it in the old one. One that the reader has not
+ * touched follows the drawing. They are matched by their summaries, so one whose summary changes needs an id.
+ * @param {Element} old
+ * @param {Element} fresh
+ */
+export function keepDetails(old, fresh) {
+  /** @param {Element} details */
+  const name = (details) => details.id || details.querySelector("summary")?.textContent;
+  const touched = [...old.querySelectorAll("details")].filter((details) => chosen.has(details));
+  for (const details of fresh.querySelectorAll("details")) {
+    const like = touched.find((other) => name(other) === name(details));
+    if (!like) continue;
+    details.open = like.open;
+    chosen.add(details);
+  }
 }
 
 /**

@@ -22,12 +22,13 @@ export const progressBar = (doing, { read, of }) =>
  * so the caller must show the answer's standing.
  * @param {string} path With a query.
  * @param {HTMLElement} place It is empty afterwards.
+ * @param {number} [patience] For each answer, in milliseconds.
  */
-export async function patiently(path, place) {
+export async function patiently(path, place, patience) {
   try {
     for (;;) {
       try {
-        return await call("GET", `${path}&partial`);
+        return await call("GET", `${path}&partial`, undefined, patience);
       } catch (error) {
         const progress = error instanceof Refusal && /** @type {Progress | undefined} */ (error.detail.progress);
         if (!progress || !place.isConnected) throw error;

@@ -44,6 +44,27 @@ export async function call(method, path, body, patience = usualPatience, headers
   return answer;
 }
 
+/** @type {Promise<unknown>} */
+let signInChange = Promise.resolve();
+
+/**
+ * Notes some work that ends this browser's sign-in and gives it another.
+ * @param {Promise<void>} work
+ */
+export function changingSignIn(work) {
+  signInChange = work.catch(() => undefined);
+  return work;
+}
+
+/** Asks whether this browser must sign in again. A refused request does not show that, as it may have had an earlier sign-in. */
+export async function isSignedOut() {
+  await signInChange;
+  return call("GET", "session").then(
+    () => false,
+    (/** @type {Refusal} */ refusal) => refusal.status === 401,
+  );
+}
+
 /** @returns {never} */
 function silence() {
   throw new Refusal(`${headings.silent}.`, 0);

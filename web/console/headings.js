@@ -3,6 +3,7 @@
 export const headings = {
   waiting: "Waiting for the phones",
   noPhones: "No phones connected",
+  moved: "This server has a new address",
   openTheApp: "Open the app on",
   rebuilding: "Rebuilding",
   gaps: "Some records are missing",

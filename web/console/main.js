@@ -1,14 +1,18 @@
 // Chooses between the first run, the sign-in and the console, and keeps the open screen up to date.
 import { fill, h } from "../common/dom.js";
-import { call, Refusal } from "./api.js";
+import { call, isSignedOut, Refusal } from "./api.js";
 import { clockWarning } from "./clock.js";
 import { fileProblem } from "./files.js";
 import { headings } from "./headings.js";
+import { charts } from "./screens/charts.js";
 import { closeMission } from "./screens/closing.js";
 import { enrol } from "./screens/enrol.js";
+import { evacuation } from "./screens/evacuation.js";
 import { handOver } from "./screens/handover.js";
 import { kitChange } from "./screens/kit.js";
+import { mirrorOverview, showSiteAlarm, siteAlarm } from "./screens/mirror.js";
 import { missingScreen } from "./screens/missing.js";
+import { moveCard, network } from "./screens/network.js";
 import { overview } from "./screens/overview.js";
 import { patients } from "./screens/patients.js";
 import { people } from "./screens/people.js";
@@ -19,6 +23,7 @@ import { reviewScreen } from "./screens/review.js";
 import { servers } from "./screens/servers.js";
 import { setup } from "./screens/setup.js";
 import { signIn, unlock, unlockAdvice } from "./screens/signin.js";
+import { siteLost } from "./screens/sitelost.js";
 import { forgetSlips } from "./slips.js";
 import { card, refresh } from "./ui.js";
 import { showTimesIn, some } from "./words.js";
@@ -31,6 +36,7 @@ const screens = {
   "#phones": ["Phones", phones],
   "#people": ["People", people],
   "#servers": ["Servers", servers],
+  "#network": ["Network", network],
   "#kit": ["", kitChange],
   "#enrol": ["Enrol", enrol],
   "#patients": ["Patients", patients],
@@ -41,14 +47,24 @@ const screens = {
   "#missing": ["", missingScreen],
   "#proof": ["", proofScreen],
   "#review": ["", reviewScreen],
+  "#lost": ["", siteLost],
+  "#evacuate": ["", evacuation],
+  "#charts": ["", charts],
+};
+
+/** A mirror's tabs. It can change nothing, so the other screens are of no use there. */
+const mirrorTabs = {
+  "#overview": "Overview",
+  "#charts": "Charts",
+  "#report": "Daily report",
+  "#evacuate": "Evacuation",
 };
 
 const every = 1000;
 
 /** @param {Status["role"]} role */
-function spareDoes({ revoked, mirror }) {
+function spareDoes({ revoked }) {
   if (revoked) return "It has been revoked. It copies nothing more, and cannot take over: phones refuse it.";
-  if (mirror) return "It is a mirror. It keeps a full copy, and never takes over.";
   return "It keeps a full copy, and takes over by itself if the main server goes silent.";
 }
 
@@ -61,6 +77,7 @@ const spare = (status) =>
       headings.spare,
       h("p", {}, spareDoes(status.role)),
       h("a", { href: `${status.role.following ?? ""}/console/` }, "Open the main server's console"),
+      !status.role.revoked && h("p", {}, h("a", { href: "#lost" }, "The site was lost")),
     ),
   );
 
@@ -99,10 +116,13 @@ const locked = ({ role }) =>
 /**
  * What a server that does not lead shows, in place of every screen.
  * @param {Status} status
+ * @param {Screen} screen
  */
-function understudy(status) {
-  if (status.role.standby) return standby(status.role.standby);
+function understudy(status, screen) {
+  if (screen.anyRole) return undefined;
+  if (status.role.standby) return h("div", {}, standby(status.role.standby), moveCard(status));
   if (status.role.locked) return locked(status);
+  if (status.role.mirror && !status.role.revoked) return screen.onMirror ? undefined : mirrorOverview(status);
   return status.state === "spare" ? spare(status) : undefined;
 }
 
@@ -111,9 +131,11 @@ const pending = h("p", { id: "pending", role: "status" });
 
 /** @param {Status} status */
 function showPending(status) {
-  const text = status.pending?.length
-    ? `${headings.pending}: ${some(status.pending)}. It is in force, but is not yet known to be on three phones, so it could be undone if this server died now. Have more phones open the app.`
-    : "";
+  const noPhoneIsLetIn = status.role.site_lost === "choosing"; // so every act that the site ever made would be listed
+  const text =
+    status.pending?.length && !noPhoneIsLetIn
+      ? `${headings.pending}: ${some(status.pending)}. It is in force, but is not yet known to be on three phones, so it could be undone if this server died now. Have more phones open the app.`
+      : "";
   if (text !== pending.textContent) fill(pending, text !== "" && text);
 }
 
@@ -128,15 +150,37 @@ async function follow(screen, live, silence) {
     try {
       const status = /** @type {Status} */ (await call("GET", "status"));
       showTimesIn(status.zone);
-      refresh(live, understudy(status) ?? (await screen.live(status)));
+      refresh(live, understudy(status, screen) ?? (await screen.live(status)));
       showPending(status);
+      showSiteAlarm(status);
+      showTabs(status.role.mirror);
       fill(silence);
     } catch (error) {
-      if (error instanceof Refusal && error.status === 401) return location.reload();
-      fill(silence, error instanceof Error && error.message, " What is shown below is out of date.");
+      if (!(error instanceof Refusal && error.status === 401)) {
+        fill(silence, error instanceof Error && error.message, " What is shown below is out of date.");
+      } else if (await isSignedOut()) return location.reload();
     }
     await new Promise((resolve) => setTimeout(resolve, every));
   }
+}
+
+/** The screen that is open. */
+let shown = "";
+
+const tabs = h("nav");
+
+let tabsOfMirror = false;
+
+/** @param {boolean} [ofMirror] */
+function showTabs(ofMirror = false) {
+  tabsOfMirror = ofMirror;
+  const titles = ofMirror
+    ? Object.entries(mirrorTabs)
+    : Object.entries(screens).map(([href, [title]]) => [href, title]);
+  const links = titles.map(
+    ([href, title]) => title !== "" && h("a", { href, "aria-current": href === shown && "page" }, title),
+  );
+  refresh(tabs, h("nav", {}, links));
 }
 
 /**
@@ -145,16 +189,17 @@ async function follow(screen, live, silence) {
  */
 function show(site, addresses) {
   const open = location.hash in screens ? location.hash : "#overview";
+  if (open === shown) return; // or what has been typed on it would be lost
+  shown = open;
   const screen = (screens[open]?.[1] ?? overview)(addresses);
-  const links = Object.entries(screens).map(
-    ([href, [title]]) => title !== "" && h("a", { href, "aria-current": href === open && "page" }, title),
-  );
+  showTabs(tabsOfMirror);
   const signOut = h("button", { onclick: () => call("DELETE", "session").then(() => location.reload()) }, "Sign out");
   fill(fileProblem);
   const [live, silence] = [h("div"), h("p", { id: "silence", role: "alert" })];
   fill(
     document.body,
-    h("header", {}, h("strong", {}, site), links, signOut),
+    h("header", {}, h("strong", {}, site), tabs, signOut),
+    siteAlarm,
     clockWarning,
     pending,
     fileProblem,

@@ -1,7 +1,7 @@
 // The slips that this tab has made. The server keeps no link, so they are kept here, for as long as the tab is open
 // and signed in, and only until each is used or cancelled.
 import { setPageDirection } from "../common/bidi.js";
-import { h } from "../common/dom.js";
+import { fill, h } from "../common/dom.js";
 import { language, t, useLanguage } from "../common/messages.js";
 import { call } from "./api.js";
 import { qr } from "./ui.js";
@@ -46,13 +46,32 @@ export const noteStates = (asked, states) =>
 export const forgetSlips = () => sessionStorage.removeItem(key);
 
 /**
- * Has slips drawn in a language, with the site's own corrections. The rest of the console stays in English.
+ * Has papers for staff drawn in a language, with the site's own corrections. The rest of the console stays in English.
  * @param {string} tag
  */
-export async function wordSlipsIn(tag) {
+async function wordPapersIn(tag) {
   await useLanguage(tag, /** @type {Record<string, string>} */ (await call("GET", `languages/${tag}`)));
   document.documentElement.lang = "en";
   setPageDirection("ltr");
+}
+
+async function languageOptions() {
+  const names = /** @type {Record<string, string>} */ (await call("GET", "languages"));
+  return Object.entries(names).map(([value, name]) => h("option", { value, selected: value === "en" }, name));
+}
+
+/** A choice of language for a paper. Call `follow` before each drawing. */
+export function languageChoice() {
+  const element = h("select");
+  /** The tag of the language that has been loaded. */
+  let worded = "";
+  async function follow() {
+    if (element.options.length === 0) fill(element, await languageOptions());
+    const chosen = element.value;
+    if (worded !== chosen) await wordPapersIn(chosen);
+    worded = chosen;
+  }
+  return { element, follow };
 }
 
 /**

@@ -24,7 +24,7 @@
  * @property {string[]} damage
  * @property {Phone[]} phones
  * @property {Page[]} pages
- * @property {{own: boolean, behind: number}[]} mirrors
+ * @property {{own: boolean, spare: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
  * @property {KnownServer[] | null} servers
  * @property {{code: string, changes: number, in_force: boolean, lagging: string[]}} [kit]
@@ -37,6 +37,9 @@
 /**
  * @typedef {object} KnownServer
  * @property {string} key
+ * @property {string} [name]
+ * @property {string} [machine]
+ * @property {string} kind
  * @property {string} last_term
  * @property {boolean} this
  * @property {boolean} revoked
@@ -70,12 +73,19 @@
  * @typedef {object} Role
  * @property {string} [following]
  * @property {boolean} [mirror]
+ * @property {{last_contact?: string, silent_s: number, alarm: boolean}} [site]
+ * @property {{url: string, connected: boolean, last_contact?: string, problem?: string}[]} [mirror_calls]
+ * @property {{connected: boolean}} [copy]
+ * @property {"choosing" | "gathering" | "done"} [site_lost]
  * @property {boolean} [revoked]
  * @property {string[]} [spares]
  * @property {boolean} [locked]
  * @property {boolean} [key_on_disk]
  * @property {string[]} [standbys_on]
  * @property {{state: string, url: string, server?: string, advice: string}} [standby]
+ * @property {string} [url]
+ * @property {{from: string, untold: string[], steps: string[]}} [moved]
+ * @property {boolean} [calls_phones]
  * @property {string[]} [warnings]
  * @property {string} [disk_error]
  * @property {UsbCopy} [usb]
@@ -102,6 +112,12 @@
  * @property {number} ward
  * @property {string} worst_ward
  * @property {number} away
+ * @property {number} shift
+ * @property {number} with_hubs
+ * @property {number} phones
+ * @property {number} [can_lose]
+ * @property {number} [newest_can_lose]
+ * @property {number} [pictures_can_lose]
  * @property {number} uncounted
  * @property {number} listening
  * @property {number} hubs
@@ -114,7 +130,7 @@
  * @property {string} [synced_by]
  * @property {string[]} warnings
  * @property {string} [room_until]
- * @property {{kept_bytes: number, left_bytes: number, bytes_per_day: number, waiting: number, add_bytes: number}} [large_bodies]
+ * @property {{kept_bytes: number, left_bytes: number, bytes_per_day: number, waiting: number, kept_elsewhere: number, add_bytes: number, until?: string, advice?: string}} [large_bodies]
  * @property {{up_to: string, entries: number, min_copies: number}[]} ages
  * @property {{history_bytes: number, capacity_bytes: number, warning?: string, forecast?: {days_left: number, advice?: string}}} [room]
  */
@@ -173,6 +189,8 @@
  * @property {import("../common/dom.js").Child} [before]
  * @property {(status: Status) => Promise<HTMLElement> | HTMLElement} live
  * @property {import("../common/dom.js").Child} [after]
+ * @property {boolean} [onMirror] It works on a mirror too.
+ * @property {boolean} [anyRole] It works whatever part the server plays.
  */
 
 /**

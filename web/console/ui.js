@@ -1,5 +1,5 @@
 // The pieces that every screen is made of.
-import { fill, h } from "../common/dom.js";
+import { fill, h, keepDetails } from "../common/dom.js";
 
 /** @typedef {import("../common/dom.js").Child} Child */
 
@@ -91,7 +91,9 @@ export function kitInput() {
     const chosen = (await file.files?.[0]?.slice(0, 1e6).text()) ?? typed.value;
     if (!chosen.trim()) throw new Error("Choose the kit's file, or type it from the printed page.");
     // Only letters and digits count. So a long mail fits in a request, and a photo of the page is called no kit.
-    return chosen.replace(/[^a-z0-9]+/gi, " ").slice(0, 60_000);
+    const code = chosen.replace(/[^a-z0-9]+/gi, " ").slice(0, 58_000);
+    const network = chosen.match(/^# (Server's address|Wi-Fi \w+): .{1,120}$/gm) ?? []; // noted beside it
+    return [code, ...network.slice(0, 3)].join("\n");
   }
   return { element: h("div", {}, field("Kit file", file), paper), read };
 }
@@ -103,13 +105,22 @@ export function kitInput() {
  * @param {Element} wanted
  */
 export function refresh(element, wanted) {
+  keepDetails(element, wanted);
+  patch(element, wanted);
+}
+
+/**
+ * @param {Element} element
+ * @param {Element} wanted
+ */
+function patch(element, wanted) {
   const fresh = [...wanted.childNodes];
   if (fresh.length !== element.childNodes.length) return element.replaceChildren(...fresh);
   for (const [i, node] of fresh.entries()) {
     const old = element.childNodes[i];
     if (!old || old.isEqualNode(node)) continue;
     const sameBox = old instanceof Element && node instanceof Element && old.cloneNode().isEqualNode(node.cloneNode());
-    if (sameBox) refresh(old, node);
+    if (sameBox) patch(old, node);
     else old.replaceWith(node);
   }
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -21,6 +22,9 @@ const (
 	longestMessage = 4000 // bytes
 	faultsListed   = 10
 )
+
+// formWords, and then the text of a question or an option, is the key that translates it. So a site can translate its own forms.
+const formWords = "term.form."
 
 // tagForm allows a language, a script and a region, which every browser accepts.
 var tagForm = regexp.MustCompile(`^[a-z]{2,3}(-[A-Z][a-z]{3})?(-[A-Z]{2}|-[0-9]{3})?$`)
@@ -37,6 +41,7 @@ func CheckTag(tag string) error {
 // nobody has translated yet comes in English.
 func SiteFile(tag string, own map[string]string) []byte {
 	messages := map[string]string{}
+	maps.Copy(messages, own)
 	for key := range Builtin(English).messages {
 		messages[key] = cmp.Or(own[key], Builtin(tag).messages[key])
 	}
@@ -97,6 +102,9 @@ func decodeSiteFile(file []byte) (messages map[string]string, err error) {
 
 func checkMessage(key, message string) error {
 	english, known := Builtin(English).messages[key]
+	if !known && strings.HasPrefix(key, formWords) {
+		english, known = "", true // it takes no values
+	}
 	switch {
 	case !known:
 		return errors.New("no message has this key")

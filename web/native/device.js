@@ -55,6 +55,9 @@ export const slipInAddress = () => {
 /** Nothing clears the engine's folder. @type {typeof Browser.persist} */
 export const persist = () => Promise.resolve(true);
 
+/** The engine is outside the browser. @type {typeof Browser.mayKeepRecords} */
+export const mayKeepRecords = () => true;
+
 /** @type {typeof Browser.eraseStore} */
 export const eraseStore = async (store) => {
   const response = await fetch(`/engine/${store}`, { method: "DELETE", headers });

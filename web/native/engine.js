@@ -1,5 +1,6 @@
 // The page's side of the Go engine, when that runs outside the browser. See web/app/engine.js.
 import { forgetSettings } from "./device.js";
+import { framed, unframed } from "./framing.js";
 import { worded, wordedError } from "./phrases.js";
 import { headers } from "./secret.js";
 import { settings } from "./settings.js";
@@ -22,23 +23,34 @@ export const loadEngine = forgetSettings;
 export const stopEngine = () => void (stopped = true);
 
 /** @type {typeof Browser.call} */
-export const call = async (method, ...argument) => {
-  const answer = stopped ? undefined : await post(method, JSON.stringify(argument[0] ?? null));
+export const call = async (method, ...argument) =>
+  worded(JSON.parse(new TextDecoder().decode(await send(method, JSON.stringify(argument[0] ?? null)))));
+
+/** @type {typeof Browser.callWithFile} */
+export const callWithFile = async (method, argument, file) => unframed(await send(method, framed(argument, file)));
+
+/**
+ * @param {string} method
+ * @param {BodyInit} body
+ * @returns {Promise<Uint8Array<ArrayBuffer>>}
+ */
+async function send(method, body) {
+  const answer = stopped ? undefined : await post(method, body);
   // As with a worker that has ended, a page that has stopped or is leaving its site gets no answer.
   if (!answer || stopped || settings().store !== store) return new Promise(() => {});
-  if (!answer.ok) throw new Error(wordedError(answer.text.trim()));
-  return worded(JSON.parse(answer.text));
-};
+  if (!answer.ok) throw new Error(wordedError(new TextDecoder().decode(answer.bytes).trim()));
+  return answer.bytes;
+}
 
 /**
  * Resolves to nothing if the engine cannot be reached.
  * @param {string} method
- * @param {string} body
+ * @param {BodyInit} body
  */
 async function post(method, body) {
   try {
     const response = await fetch(`/engine/${store}/${method}`, { method: "POST", headers, body });
-    return { ok: response.ok, text: await response.text() };
+    return { ok: response.ok, bytes: new Uint8Array(await response.arrayBuffer()) };
   } catch (error) {
     report(String(error));
     return undefined;

@@ -169,9 +169,14 @@ test("after a fire", async (t) => {
 
   await t.test("the list of phones leads to what the thief wrote before the revocation", async () => {
     await press(page, "Phones");
+    await page.getByRole("link", { name: "What it wrote" }).waitFor();
+    await page.evaluate(
+      `addEventListener("hashchange", () => (self.askable = document.querySelector("form select")?.checkVisibility()))`,
+    );
     await press(page, "What it wrote");
     await press(page, "Show what it wrote");
     await page.getByRole("row", { name: /P-8.*in time.*ward-3/ }).waitFor();
+    assert.equal(await page.evaluate("askable"), false, "the question was offered before it had a phone");
   });
 
   await t.test("a record can be rejected", async () => {

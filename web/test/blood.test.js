@@ -36,7 +36,7 @@ test("blood", async (t) => {
     await phone.fill({ [exact]: "" });
     await phone.press("Record");
     await phone.sees("This unit has expired.");
-    await phone.press("Record anyway");
+    await phone.goOn();
     await phone.press(/WBB-1/);
     await phone.sees(/Received O- red cells, expires .*2020.*, kept in fridge 2/);
   });

@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
-import { patienceMs } from "./site.js";
+import { eventually, patienceMs } from "./site.js";
 
 /** The size of a small phone's screen. */
 export const phoneScreen = { viewport: { width: 390, height: 780 }, hasTouch: true, isMobile: true };
@@ -77,6 +77,19 @@ export const distrustAll = (home) => rmSync(join(home, ".pki"), { recursive: tru
 export async function screenshot(page, name) {
   if (process.env.SHOTS) await page.screenshot({ path: join(process.env.SHOTS, `${name}.png`), fullPage: true });
 }
+
+/**
+ * Opens the <details> with this text in its summary. It is found and pressed in one step, so no redrawing comes between.
+ * @param {import("playwright-core").Page} page
+ * @param {string} text
+ */
+export const unfold = (page, text) =>
+  eventually(() =>
+    page.evaluate(`{
+      const summary = [...document.querySelectorAll("summary")].find((s) => s.textContent.includes(${JSON.stringify(text)}));
+      if (!summary.parentElement.open) summary.click();
+    }`),
+  );
 
 /**
  * The labels of a page's buttons, links and fields that reach past the side of the screen.

@@ -134,7 +134,7 @@ test("a shift on the ward", async (t) => {
     await b.press("Record");
     // `sees` would take this form's "long-term rehabilitation" for jargon.
     await b.page.getByText("Packs left in: 2. Nobody has recorded the removal.").waitFor();
-    await b.press("Record anyway");
+    await b.goOn();
     await b.page.locator("#screen form").waitFor({ state: "detached" });
     await b.press("Ward");
     await b.sees("Nobody is on this board.");
@@ -176,7 +176,7 @@ test("a shift on the ward", async (t) => {
     await b.fill({ When: "2999-03-01T02:56" });
     await b.press("Record");
     await b.sees("is in the future");
-    await b.press("Record anyway");
+    await b.goOn();
     await eventually(() => assert.equal(site.events().find(({ key }) => key === "..")?.body.name, "Imani"));
   });
 

@@ -74,6 +74,11 @@ test("a mass casualty", async (t) => {
   await t.test("no wristband records nothing, a double tap records once, and one in use draws a warning", async () => {
     await gate.press("Red");
     await gate.sees("Scan or type a wristband first.");
+    await gate.press("Make up a number");
+    await eventually(async () => assert.notEqual(await gate.page.getByLabel("Wristband").inputValue(), ""));
+    await gate.page.getByLabel("Wristband").press("End");
+    await gate.page.keyboard.type("M-1"); // a wristband is found after all, and scanned
+    assert.equal(await gate.page.getByLabel("Wristband").inputValue(), "M-1");
     await gate.fill({ Wristband: "M-1", Complaint: "open femur", "Needs theatre": true });
     await gate.button("Yellow").dblclick();
     await gate.sees("Last recorded: M-1");

@@ -1,6 +1,7 @@
 // What charts, lists and papers say after a decision, a removal, a return or a merge.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { unfold } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 import { switchLanguage } from "./wording.js";
@@ -88,7 +89,7 @@ test("charts and papers", async (t) => {
     await a.fill({ Home: true });
     await a.press("Record");
     await reads(/Tourniquet on/, "#screen footer");
-    await a.press("Record anyway");
+    await a.goOn();
     await a.record("Done", {});
   });
 
@@ -127,7 +128,7 @@ test("charts and papers", async (t) => {
     await a.page.locator("#screen form button").click();
     await a.press("Record");
     await a.sees("place (A · Bed 1; A · Bed 2)");
-    await a.press("Record anyway");
+    await a.goOn();
     await eventually(async () =>
       assert.deepEqual(
         (await chartOf("M-2")).alerts.map((/** @type {{ kind: string }} */ { kind }) => kind),
@@ -243,6 +244,14 @@ test("charts and papers", async (t) => {
     await a.sees("This site's own records are up to date");
   });
 
+  await t.test("what a nurse has opened on a chart stays open when a record comes", async () => {
+    await a.openChart("R-4");
+    await unfold(a.page, "Came with a referral");
+    await write("R-4", "allergy", { substance: "latex" });
+    await a.sees(/latex/i);
+    assert.equal(await a.page.locator("details[open]", { hasText: "Came with a referral" }).count(), 1);
+  });
+
   await t.test("a second triage at Mass casualty leaves the patient in their bed", async () => {
     await admit("R-5", { ward: "C", bed: "3" });
     await a.openChart("R-5");
@@ -268,7 +277,7 @@ test("charts and papers", async (t) => {
     await a.fill({ [say("drugs.rate")]: "٥ مل في الساعة" });
     await a.press(say("form.record"));
     await reads(/الأفيونات/, "#screen footer");
-    await a.press(say("form.record_anyway"));
+    await a.goOn();
     await a.page.locator(".records").waitFor();
     await switchLanguage(a, "en");
   });

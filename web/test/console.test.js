@@ -69,10 +69,10 @@ test("the console, from first run to rebuild", async (t) => {
       await shot("list");
       await press(page, button);
     }
-    await makeSlips(`Name\tRole\tWard\nblue 30-1\n${"x".repeat(300)}\nred 1-2\tNurse\tA`, "Make 3 slips");
+    await makeSlips(`Name\tRole\tWard\nblue 30-1\n${"x".repeat(300)}\nred 1-2\tNurse\tA`, "Make 2 slips");
     await sees("No slip was made for these");
     await sees("blue 30-1 counts backwards");
-    await sees("A name or a ward is at most");
+    await sees("a name or a ward is at most");
     await makeSlips(`${markup}, B\nunused\nmistake`, "Make 3 slips");
     await sees("0 of 5 ready");
     await page.reload();
@@ -107,6 +107,9 @@ test("the console, from first run to rebuild", async (t) => {
     await press(page, "Overview");
     await sees("1 record held. 3 phones connected.");
     await page.getByRole("row", { name: "Any two phones Nothing" }).waitFor();
+    await page.getByRole("row", { name: "The records Any 2 of the 3 phones" }).waitFor();
+    assert.equal(await page.getByRole("row", { name: /of the 3 phones/ }).count(), 1, "it has no shares or photos");
+    await page.getByRole("row", { name: "Every phone on this shift Up to 1 record" }).waitFor();
     await sees("0% used of what they can keep");
     await press(page, "Exports and kit");
     assert.match(readFileSync(await (await download("CSV")).path(), "utf8"), /Allergy: latex.*,whole,.*\n$/);

@@ -162,3 +162,13 @@ test("a browser's handover file has what it carries", async (t) => {
   site.run("receive", file);
   await hasWithoutAuthor(site, ["P-1"]);
 });
+
+test("a record that just one other phone holds is not said to be only on this one", async (t) => {
+  const { site, author, holder } = await siteWithHubs(t, 1);
+  await holder.close();
+  await site.destroy();
+  await author.record("Register", { Wristband: "P-1" });
+  await author.sees("1 record is on too few phones.");
+  await eventually(async () => assert.deepEqual(await author.states(), ["On too few phones"]));
+  assert.doesNotMatch(await author.page.innerText("#banners"), /only on this phone/);
+});

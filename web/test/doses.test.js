@@ -168,6 +168,8 @@ test("doses, numbers and times", async (t) => {
     await a.fill({ Drug: "مورفين", IV: true, Scheduled: true, [amount]: "10-20 mg" });
     await a.page.getByLabel(every).pressSequentially("0,5");
     await a.press("Record");
+    await a.sees("10-20 mg is over the 15 mg IV");
+    await a.goOn();
     await eventually(() => assert.equal(last().every_h, 0.5));
     await a.record("Vitals", { Pulse: "١٢٠", "Temperature °C": "۳۷٫۵" });
     await eventually(() => assert.deepEqual(last(), { pulse: 120, temp: 37.5, urgent: true, by: "Amina" }));
@@ -240,7 +242,7 @@ test("doses, numbers and times", async (t) => {
     await c.press("Record");
     await c.sees(/This dose is early\. .* before\./);
     await picture(c, "slow");
-    await c.press("Record anyway");
+    await c.goOn();
     await eventually(() => assert.equal(last().by, "Chen"));
     assert.ok(Math.abs(site.events().at(-1).time - Date.now()) < hourMs / 6);
   });

@@ -55,7 +55,9 @@ test("a revoked server", async (t) => {
     await eventually(() => assert.notEqual(JSON.parse(site.run("status", "--json")).state, "rebuilding"));
     // A browser looks for a new worker by itself, whenever the app is opened.
     await phone.page.evaluate("navigator.serviceWorker.ready.then((r) => r.update()).then((r) => { self.r = r })");
-    await eventually(async () => assert.ok(await phone.page.evaluate("!r.installing")));
+    // The changed worker does not wait for its turn, and a page that opens while it takes over would have two.
+    const settled = changes.includes(otherWorker) ? "!r.waiting && r.active.state === 'activated'" : "true";
+    await eventually(async () => assert.ok(await phone.page.evaluate(`!r.installing && ${settled}`)));
     await site.stop();
     await phone.reload();
     return (await phone.page.locator("title#x").count()) > 0;
@@ -65,9 +67,9 @@ test("a revoked server", async (t) => {
     assert.ok(!(await changesTheApp(otherPage)));
   });
 
-  // No app can pass this while the browser trusts that server's certificate. The next test ends that trust.
-  await t.test("cannot replace the worker", { todo: "R7" }, async () => {
-    assert.ok(!(await changesTheApp(otherPage, otherWorker)));
+  // No app can stop this while the browser trusts that server's certificate. It is the control for the next test, which ends that trust.
+  await t.test("can replace the worker until the kit is changed", async () => {
+    assert.ok(await changesTheApp(otherPage, otherWorker));
   });
 });
 

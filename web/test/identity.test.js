@@ -67,9 +67,9 @@ test("patients and bags are never mixed up", async (t) => {
 
   await t.test("a move to a ward with no phone warns, and keeps the board and the bed", async () => {
     await a.openChart("P-104");
-    await a.record("Move", { Ward: "Theatre" }, "No phone belongs to “Theatre”");
+    await a.record("Move", { Ward: "X-ray" }, "No phone belongs to “X-ray”");
     await a.press("Ward");
-    await a.sees("Bed 7 · Now in Theatre");
+    await a.sees("Bed 7 · Now in X-ray");
   });
 
   await t.test("registering a patient who had left admits them", async () => {
@@ -84,7 +84,7 @@ test("patients and bags are never mixed up", async (t) => {
     await a.fill({ When: "" });
     await a.press("Record");
     await a.sees("This admits them again.");
-    await a.press("Record anyway");
+    await a.goOn();
     await a.page.locator("#screen form").waitFor({ state: "detached" });
     await a.press("Ward");
     await a.sees("Imani");
@@ -100,7 +100,7 @@ test("patients and bags are never mixed up", async (t) => {
     assert.match(await screenOf(a), /Bashir\s+RED[^]*Imani/);
     await a.press("Record");
     await a.sees("They differ in name (Bashir; Imani)");
-    await a.press("Record anyway");
+    await a.goOn();
     await a.sees("One patient with several wristbands");
     await a.openChart("P-5");
     await a.record("Allergy", { "Allergic to": "Iodine" });

@@ -9,6 +9,24 @@ import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 
+/**
+ * Runs in the console, and gives it the worst order of a change of kit. Each sign-in is refused as by the old server, which can
+ * restart just after it has answered. One gets through only when the old sign-in has ended, and a status has been refused for that.
+ */
+function signInLate() {
+  const real = globalThis.fetch;
+  let ended = false;
+  globalThis.fetch = async (path, request) => {
+    if (path === "/api/v1/session" && request?.method === "POST") {
+      if (!ended && (await real(path)).status !== 401) return new Response("", { status: 403 });
+      while (!ended) await new Promise((resolve) => setTimeout(resolve, 50));
+    }
+    const response = await real(path, request);
+    ended ||= path === "/api/v1/status" && response.status === 401;
+    return response;
+  };
+}
+
 test("the console changes the kit, and browsers rebuild a server of the new one", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());
@@ -51,6 +69,7 @@ test("the console changes the kit, and browsers rebuild a server of the new one"
   const [saved] = await Promise.all([page.waitForEvent("download"), press(page, "Save the new kit")]);
   const newKit = join(site.folder, "new.kit");
   await saved.saveAs(newKit);
+  await page.reload(); // the page that is saved below must still be of that kit
   await page.getByLabel("Kit file").setInputFiles(site.kit);
   await press(page, "End the old kit");
   await page.getByText("not a new one").waitFor();
@@ -62,9 +81,10 @@ test("the console changes the kit, and browsers rebuild a server of the new one"
   await press(page, "Only test this copy");
   await page.getByText("That copy of the new kit is sound").waitFor();
   await page.getByLabel("Kit file").setInputFiles(newKit);
+  await page.evaluate(signInLate);
   await press(page, "End the old kit");
-  await page.getByText("The kit is changed").waitFor();
   await page.getByText("Every phone refuses the older kits").waitFor();
+  await page.getByText("The kit is changed").waitFor();
   await screenshot(page, "kit-changed");
 
   await site.stop();

@@ -10,6 +10,7 @@ import { eventually, Site } from "./site.js";
 const amount = "Amount, with its unit";
 const every = "Every how many hours";
 const inTouch = "No server, but in touch with other phones.";
+const checked = "I have checked: record it";
 const fromColleague = "From a colleague's phone";
 
 /**
@@ -39,8 +40,11 @@ async function treat(phone, wristband) {
   await phone.press("Dose");
   await phone.fill({ Drug: "morphine", [amount]: "5 mg" });
   await phone.press("Record");
-  await phone.button("Allergy").or(phone.button("Record anyway")).waitFor();
-  if (await phone.button("Record anyway").isVisible()) await phone.press("Record anyway"); // a phone is unheard
+  // A phone may be unheard. While hubs change, the form may first say that nobody answers, and then name that phone.
+  await eventually(async () => {
+    if (await phone.button(checked).isVisible()) await phone.button(checked).click({ timeout: 5000 });
+    assert.ok(await phone.button("Allergy").isVisible());
+  });
   await phone.record("Allergy", { "Allergic to": "cefazolin" });
 }
 
@@ -59,8 +63,8 @@ async function isWarnedOfBoth(phone, wristband) {
     await phone.press("Dose");
     await phone.fill({ Drug: drug, [amount]: drug === "morphine" ? "5 mg" : "1 g" });
     await phone.press("Record");
-    await phone.button("Record anyway").waitFor();
-    assert.match((await phone.page.locator("form .problem").allInnerTexts()).join("\n"), warning);
+    await phone.button(drug === "morphine" ? checked : "Record anyway").waitFor();
+    assert.match((await phone.page.locator("footer .finding").allInnerTexts()).join("\n"), warning);
     await screenshot(phone.page, `live-warned-of-${drug}`);
     await phone.page.goBack();
     await phone.press("Throw it away");
@@ -126,7 +130,7 @@ test("she is warned after two groups that were apart have met", async (t) => {
   await site.destroy();
   await amal.sees(inTouch);
   await treat(amal, "P-2");
-  await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*bea/); // so its hub has had the rest
+  await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*desk/); // so its hub has had the rest
   await amal.close();
   store.pause();
 

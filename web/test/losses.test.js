@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { openConsole, press } from "./operator.js";
@@ -53,11 +54,16 @@ test("a rebuild with records lost", async (t) => {
     await eventually(() => assert.equal(status().unsafe, 0));
     await restart(); // each start closes a page
   }
-  // It joins only now, so that it has whole pages or none. A phone that was there while they were written keeps whichever
+  // These join only now, so that each has whole pages or none. A phone that was there while they were written keeps whichever
   // new records and indexes it was chosen to copy.
   await enrol("survivor");
-  await eventually(() => assert.match(checkpointOn("survivor"), new RegExp(`^events ${total}$`, "m")));
-  await eventually(() => assert.throws(() => command("phone", "export", join(site.folder, "survivor")), /has gaps/));
+  lostPhones.push(await enrol("mislaid"));
+  gone.push("mislaid");
+  for (const name of ["survivor", "mislaid"]) {
+    await eventually(() => assert.match(checkpointOn(name), new RegExp(`^events ${total}$`, "m")));
+    await eventually(() => assert.throws(() => command("phone", "export", join(site.folder, name)), /has gaps/));
+  }
+  await eventually(() => command("phone", "export", join(site.folder, "survivor"), join(site.folder, "mislaid")));
   for (const phone of lostPhones) phone.kill("SIGKILL");
   await site.destroy();
 
@@ -129,7 +135,7 @@ test("a rebuild with records lost", async (t) => {
 
   await t.test("the report and the list outlive the old server's revocation, and another restart", async () => {
     await page.goto(`${site.url}/console/#servers`);
-    await page.getByRole("row", { name: "Has been the main server" }).getByRole("button").click();
+    await page.getByRole("row", { name: "Has been the main server" }).getByRole("button", { name: "Revoke" }).click();
     await page.getByLabel("Kit file").setInputFiles(site.kit);
     await press(page, "Revoke for good");
     await page.getByRole("row", { name: "Revoked" }).waitFor();
@@ -153,5 +159,39 @@ test("a rebuild with records lost", async (t) => {
     await sees("The mission is closed");
     await sees(`${lost} records missing`);
     await sees("Except: phone gone-1, written off");
+  });
+
+  const pieces = join(site.folder, "saved.pieces");
+  await t.test("a phone with pieces of those records erases itself only once they are in a file", async () => {
+    await page.goto(`${site.url}/console/#close`);
+    const survivor = page.getByRole("row", { name: "survivor" });
+    await survivor.getByText("Not erased yet: save the pieces").waitFor();
+    await eventually(async () => {
+      const [file] = await Promise.all([page.waitForEvent("download"), press(page, "Save the pieces")]);
+      await file.saveAs(pieces);
+      assert.equal(status().missing, missing);
+      const cut = { name: "cut", mimeType: "application/octet-stream", buffer: readFileSync(pieces).subarray(0, -1) };
+      await page.getByLabel("File of pieces").setInputFiles(cut);
+      await press(page, "Check the pieces");
+      await sees("damaged or cut short");
+      await page.getByLabel("File of pieces").setInputFiles(pieces);
+      await press(page, "Check the pieces");
+      await survivor.getByText("Erased", { exact: true }).waitFor({ timeout: 10_000 }); // or more came meanwhile
+    });
+  });
+
+  await t.test("they outlive the server, and complete those of a phone that turns up", async () => {
+    await site.destroy();
+    await site.serve("--kit", site.kit);
+    const late = join(site.folder, "late.handover");
+    command("phone", "handover", "--data", join(site.folder, "mislaid"), "--out", late);
+    site.run("receive", "--kit", site.kit, late);
+    assert.ok(status().events < total);
+    assert.match(site.run("receive", "--kit", site.kit, pieces), /^This is a file of pieces/);
+    // The pieces are of what was written off. A page that only the erased phone had whole is in the archive instead.
+    await eventually(() => {
+      const now = site.run("export", "--partial").split("\n").filter(Boolean);
+      assert.equal(new Set([...back, ...now].map((line) => JSON.parse(line).id)).size, total);
+    });
   });
 });

@@ -46,7 +46,8 @@ await test("a mission runs from its first list to its handover", async (t) => {
     await red.record("Surgery", { Procedure: "Debridement", Findings: "Muscle viable" });
     await takePhoto(red, "Left shin");
     photo = await shownPhoto(red, "Left shin");
-    assert.ok(photo.length > 150_000 && photo.length <= 300_000, `the photo takes ${photo.length} bytes`);
+    const { length } = await eventually(() => site.events().find(({ kind }) => kind === "picture").body.jpeg);
+    assert.ok(length > 150_000 && length <= 300_000, `the photo takes ${length} bytes`);
     await registerWithTicks(blue, { Wristband: "P-3", Age: "3", Female: true }, "Minor injury");
     await blue.openChart("P-1");
     assert.equal(await shownPhoto(blue, "Left shin"), photo);

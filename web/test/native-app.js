@@ -19,11 +19,12 @@ export class NativeApp {
 
   /**
    * @param {string} data Its folder.
-   * @param {{ zone?: string, hub?: boolean }} [options] It is no hub by default, so that in an outage it is as alone as a browser.
+   * @param {{ zone?: string, hub?: boolean, budget?: number }} [options] It is no hub by default, so that in an outage it is as alone as a browser.
    */
-  constructor(data, { zone = Intl.DateTimeFormat().resolvedOptions().timeZone, hub = false } = {}) {
+  constructor(data, { zone = Intl.DateTimeFormat().resolvedOptions().timeZone, hub = false, budget } = {}) {
     this.data = data;
     this.command = ["phone", "app", "--data", data, "--zone", zone, `--test-no-hub=${!hub}`];
+    if (budget) this.command.push(`--budget=${budget}`);
     process.on("exit", () => this.#process?.kill("SIGKILL"));
   }
 

@@ -73,9 +73,10 @@ export async function startHub(site, name, ...options) {
  * @param {Site} site
  * @param {string} name
  * @param {number} hubs
+ * @param {string} [ward]
  */
-export async function enrolAmongHubs(t, site, name, hubs) {
-  const phone = await Phone.enrol(site, { name, carer: "Amina" });
+export async function enrolAmongHubs(t, site, name, hubs, ward) {
+  const phone = await Phone.enrol(site, { name, carer: "Amina", ward });
   t.after(() => phone.close());
   if (nativeHost) return phone; // it can search for them
   const stored = async () => new Set((await storedText(phone.page)).match(/webrtc=\d+\/.{43}/g)).size;

@@ -22,35 +22,38 @@ test("orders of each shape", async (t) => {
     await phone.record("Register", { Wristband: key, Name: `Patient ${key}` });
   }
 
-  await t.test("a form says that it checks no amount, until the operator sets a maximum", async () => {
+  await t.test("a form asks about a tenfold dose, and the site's own maximum makes that a danger", async () => {
     await admit("P-1");
     await phone.record("Vitals", { "Weight, kg": "12" });
     await phone.press("Order");
     await phone.fill({ Drug: "Sevredol", IV: true, Once: true, [amount]: "100" });
-    await phone.sees("“Sevredol” is not in the site's table of drugs.");
+    await phone.sees("This amount is not checked.");
     await phone.press("Record");
     await phone.sees("“100” needs a number and a unit");
     await phone.fill({ Drug: "morphine", [amount]: "100 mg" });
-    await phone.sees("The site has set no maximum dose for morphine IV");
+    await phone.press("Record");
+    await phone.sees("100 mg is over the 15 mg IV that is seldom exceeded.");
 
     const page = await openConsole(site);
     t.after(() => page.context().close());
     await page.getByRole("link", { name: "Patients", exact: true }).click();
+    await page.getByText("The site has set no maximum dose").waitFor();
     await page.getByText("Change the site's drugs").click();
     const table = page.getByLabel("The drugs");
-    await eventually(async () => assert.match(await table.inputValue(), /no maximum dose of its own/));
+    await eventually(async () => assert.match(await table.inputValue(), /add to Lifeboat's formulary/));
     await table.fill("morphine: sevredol | plenty");
     await press(page, "Save the drugs");
     await page.getByText("Line 1: “plenty” is not a maximum").waitFor();
     await table.fill("morphine: sevredol | 0.2 mg/kg");
     await press(page, "Save the drugs");
     await page.getByText("Saved.").waitFor();
+    await page.getByText("The site has set no maximum dose").waitFor({ state: "detached" });
     await screenshot(page, "console-drugs");
     assert.equal(site.run("setting", "drugs"), "morphine: sevredol | 0.2 mg/kg");
 
     await eventually(async () => {
       await phone.fill({ Drug: "Sevredol" });
-      assert.match(await phone.page.innerText(".coverage"), /the site's maximum of 0.2 mg\/kg/);
+      assert.equal(await phone.page.getByRole("option", { name: "sevredol" }).count(), 1);
     });
     await phone.press("Record");
     await phone.sees("100 mg is over the site's maximum of 0.2 mg/kg, which is 2.4 mg at 12 kg.");

@@ -37,7 +37,7 @@ export async function takePhoto(phone, caption) {
   const picture = await cameraPicture(phone);
   assert.ok(picture.buffer.length > 2e6);
   await camera.setInputFiles(picture);
-  await phone.page.getByAltText("The photo").waitFor();
+  await phone.page.getByRole("img", { name: "The photo" }).waitFor();
   await phone.fill({ "What it shows": caption });
   await screenshot(phone.page, "photo-form");
   await phone.press("Record");
@@ -45,17 +45,15 @@ export async function takePhoto(phone, caption) {
 }
 
 /**
- * Waits for the open chart to show a photo, and gives its data URL.
+ * Waits for the open chart to show a photo, and gives its preview's pixels as a data URL.
  * @param {Phone} phone
  * @param {string} caption
  */
-export function shownPhoto(phone, caption) {
-  return phone.page.getByAltText(caption).evaluate(async (/** @type {HTMLImageElement} */ image) => {
-    await image.decode();
-    image.scrollIntoView();
-    return image.src;
+export const shownPhoto = (phone, caption) =>
+  phone.page.getByRole("img", { name: caption }).evaluate((/** @type {HTMLCanvasElement} */ preview) => {
+    preview.scrollIntoView();
+    return preview.toDataURL();
   });
-}
 
 /**
  * Opens the summary of the open chart, and gives the text that it would print.

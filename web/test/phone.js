@@ -21,6 +21,16 @@ async function openPhoneProfile(home, authority, options) {
   return browser;
 }
 
+/**
+ * Has a page's engines told of a quota, which they ask for once they have compiled. Chromium says 10 GiB whatever it allows.
+ * @param {Page} page
+ * @param {number} quota
+ */
+function reportQuota(page, quota) {
+  const stub = `void (navigator.storage.estimate = async () => ({ usage: 0, quota: ${quota} }))`;
+  page.on("worker", (worker) => worker.evaluate(stub).catch(() => {})); // it ends with its page
+}
+
 /** One tab of one browser profile. */
 export class Phone {
   /** What the page has thrown. @type {Error[]} */
@@ -46,23 +56,28 @@ export class Phone {
    * Makes a new profile that has not opened the app. It trusts the site's certificate, unless its engine is native.
    * @param {Site} site
    * @param {string} name
-   * @param {{ zone?: string, hub?: boolean }} [options] Only a native engine can be a hub.
+   * @param {{ zone?: string, userAgent?: string, hub?: boolean, budget?: number }} [options] Only a native engine can be a hub.
+   *   A browser has its budget until it is restarted.
    */
   static async blank(site, name, options = {}) {
     const home = join(site.folder, name);
-    const browser = await openPhoneProfile(home, nativeHost ? undefined : site.authority, { timezoneId: options.zone });
+    const browser = await openPhoneProfile(home, nativeHost ? undefined : site.authority, {
+      timezoneId: options.zone,
+      userAgent: options.userAgent,
+    });
     const phone = new Phone(home, await browser.newPage());
     if (nativeHost) phone.native = await new NativeApp(join(home, "engine"), options).start();
+    else if (options.budget) reportQuota(phone.page, 2 * options.budget);
     return phone;
   }
 
   /**
    * Enrols a new profile in a ward, and signs its carer in.
    * @param {Site} site
-   * @param {{ name: string, carer: string, ward?: string, hub?: boolean }} who
+   * @param {{ name: string, carer: string, ward?: string, hub?: boolean, budget?: number }} who
    */
-  static async enrol(site, { name, carer, ward = "A", hub }) {
-    const phone = await Phone.blank(site, name, { hub });
+  static async enrol(site, { name, carer, ward = "A", hub, budget }) {
+    const phone = await Phone.blank(site, name, { hub, budget });
     await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
     return phone;
   }
@@ -175,15 +190,24 @@ export class Phone {
     await this.press(form);
     await this.fill(fields);
     await this.press("Record");
-    if (warning) await this.sees(warning).then(() => this.press("Record anyway"));
+    if (warning) await this.sees(warning).then(() => this.goOn());
     await this.page.locator("#screen form").waitFor({ state: "detached" });
+  }
+
+  /** Goes past the findings that the open form shows, in any language, with a reason if it has a danger. */
+  async goOn(reason = "The doctor has decided") {
+    const footer = this.page.locator("#screen footer");
+    await footer.locator(".finding").first().waitFor().catch(this.#explain);
+    if (await footer.locator(".finding.danger").count()) await footer.getByRole("textbox").fill(reason);
+    await this.press(await footer.getByRole("button").innerText());
   }
 
   /**
    * Holds a picture up to the camera, small, askew and blurred, and scans it.
    * @param {string} source Its address, which may be a data URL.
+   * @param {string} [button] The one that starts the camera.
    */
-  async scan(source) {
+  async scan(source, button = "Scan the code") {
     const wall = await this.page.context().newPage();
     await wall.setViewportSize({ width: 960, height: 720 });
     const frames = [];
@@ -196,7 +220,24 @@ export class Phone {
     writeFileSync(cameraFile(this.home), Buffer.concat(frames));
     await wall.close();
     await this.page.context().grantPermissions(["camera"]);
-    await this.press("Scan the code");
+    await this.press(button);
+  }
+
+  /**
+   * The text of a code on this phone's screen, as another's camera app would read it.
+   * @param {import("playwright-core").Locator} code
+   * @returns {Promise<string>}
+   */
+  async read(code) {
+    const picture = (await code.screenshot()).toString("base64");
+    return this.page.evaluate(`(async () => {
+      const image = await createImageBitmap(new Blob([Uint8Array.from(atob("${picture}"), (c) => c.charCodeAt(0))]));
+      const canvas = new OffscreenCanvas(image.width, image.height).getContext("2d");
+      canvas.drawImage(image, 0, 0);
+      const green = canvas.getImageData(0, 0, image.width, image.height).data.filter((_, i) => i % 4 === 1);
+      const pixels = btoa(Array.from(green, (level) => String.fromCharCode(level)).join(""));
+      return (await import("/app/engine.js")).call("scan", { width: image.width, pixels });
+    })()`);
   }
 
   /** @param {string} wristband */

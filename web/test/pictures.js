@@ -69,7 +69,10 @@ await site.destroy();
 await phone.sees("No server, but in touch with other phones.");
 await phone.record("Note", { Note: "Dressing changed" });
 await phone.sees("On three phones");
-await phone.page.getByText("On three phones").evaluate((label) => label.scrollIntoView({ block: "center" }));
+await phone.page
+  .locator("#screen")
+  .getByText("On three phones")
+  .evaluate((label) => label.scrollIntoView({ block: "center" }));
 await picture("no-server");
 
 await phone.close();

@@ -46,6 +46,18 @@ async function plantAndSearch(site, page) {
   assert.deepEqual(filesWith(site.folder, secret), [], await page.innerText("body"));
 }
 
+test("the console keeps what is typed when the open screen's own tab is pressed", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  await page.getByLabel("Time zone").fill("Asia/Gaza");
+  await page.evaluate(`addEventListener("hashchange", () => (self.followed = true))`);
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.waitForFunction(() => "followed" in self);
+  assert.equal(await page.getByLabel("Time zone").inputValue(), "Asia/Gaza");
+});
+
 test("no screen of the app or the console leaves what is typed or shown in a file", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());

@@ -1,23 +1,10 @@
 // Presses that come faster than the app answers. The steps follow on from each other.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { holdBack } from "./holdback.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 import { Storage } from "./storage.js";
-
-/** Keeps the page's calls of one method from the engine, until `release()`. @param {string} method */
-const holdBack = (method) => `{
-  const { postMessage } = Worker.prototype;
-  const held = [];
-  Worker.prototype.postMessage = function (call) {
-    const send = () => postMessage.call(this, call);
-    call.method === "${method}" ? held.push(send) : send();
-  };
-  self.release = () => {
-    Worker.prototype.postMessage = postMessage;
-    for (const send of held) send();
-  };
-}`;
 
 test("hurried presses", async (t) => {
   const site = await Site.found();
@@ -47,7 +34,10 @@ test("hurried presses", async (t) => {
       .slice(before)
       .flatMap(({ body }) => body.drug ?? []);
   }
-  /** @param {string} drug */
+  /**
+   * So much morphine draws a question, which one more press would pass.
+   * @param {string} drug
+   */
   async function fillDose(drug) {
     await phone.press("Dose");
     await phone.fill({ Drug: drug, "Amount, with its unit": "500 mg" });
@@ -63,8 +53,8 @@ test("hurried presses", async (t) => {
     );
 
   await t.test("a second press before the warning is shown does not pass it", async () => {
-    await fillDose("amoxicillin");
-    await page.evaluate(holdBack("warnings"));
+    await fillDose("morphine");
+    await page.evaluate(holdBack("check"));
     await phone.press("Record");
     await phone.press("Record");
     await page.evaluate("release()");
@@ -74,10 +64,10 @@ test("hurried presses", async (t) => {
   });
 
   await t.test("nor does one that was made before it, and is handed over later", async () => {
-    await fillDose("amoxicillin");
+    await fillDose("morphine");
     await page.evaluate("self.early = new MouseEvent('click', { cancelable: true })");
     await phone.press("Record");
-    await phone.sees("Record anyway");
+    await phone.sees("I have checked: record it");
     await page.evaluate("document.querySelector('footer button').dispatchEvent(early)");
     await answered();
     await throwAway();
@@ -99,10 +89,10 @@ test("hurried presses", async (t) => {
   });
 
   await t.test("nor does a key that is held down", async () => {
-    await fillDose("amoxicillin");
+    await fillDose("morphine");
     await phone.button("Record").focus();
     await page.keyboard.down("Enter");
-    await phone.button("Record anyway").click({ trial: true });
+    await phone.button("I have checked: record it").click({ trial: true });
     await page.keyboard.down("Enter");
     await page.keyboard.up("Enter");
     await answered();
@@ -112,7 +102,7 @@ test("hurried presses", async (t) => {
 
   await t.test("a form that is thrown away while it is being checked is not recorded", async () => {
     await fillDose("paracetamol");
-    await page.evaluate(holdBack("warnings"));
+    await page.evaluate(holdBack("check"));
     await phone.press("Record");
     await throwAway();
     await page.evaluate("release()");
@@ -137,7 +127,7 @@ test("hurried presses", async (t) => {
 
   await t.test("one that waits for room cannot be thrown away, and says that it will be recorded", async () => {
     await storage.fill();
-    await fillDose("morphine");
+    await fillDose("metronidazole");
     await phone.press("Record");
     await phone.sees("NOT recorded yet");
     await phone.press("Back");
@@ -146,31 +136,41 @@ test("hurried presses", async (t) => {
     await phone.sees("It will then be recorded");
     await storage.free();
     await page.getByText("NOT recorded yet").waitFor({ state: "detached" });
-    assert.deepEqual(await given(), ["morphine"]);
+    assert.deepEqual(await given(), ["metronidazole"]);
   });
 
-  await t.test("of two pictures, the preview is of the one that is recorded", async () => {
-    await phone.press("Photo");
-    await page.evaluate(`{
+  await t.test(
+    "pictures are recorded in the order that they were taken, though Record is pressed before they are ready",
+    async () => {
+      await phone.press("Photo");
+      await page.evaluate(`{
       const decode = createImageBitmap;
       const slow = new Promise((finish) => (self.finish = finish));
       self.createImageBitmap = (file) => (file.name === "slow" ? (self.slow = slow.then(() => decode(file))) : decode(file));
     }`);
-    for (const [name, width] of /** @type {const} */ ([
-      ["slow", 200],
-      ["quick", 100],
-    ])) {
-      const buffer = await page.screenshot({ clip: { x: 0, y: 0, width, height: 50 } });
-      await page.getByLabel("Take a photo").setInputFiles({ name, mimeType: "image/png", buffer });
-    }
-    const preview = () => page.getByAltText("The photo").getAttribute("src");
-    const quick = await preview();
-    await page.evaluate("finish(); slow");
-    await answered();
-    assert.equal(await preview(), quick);
-    await phone.press("Record");
-    await eventually(() => assert.ok(site.events().some(({ body }) => quick?.endsWith(`,${body.jpeg}`))));
-  });
+      for (const [name, width] of /** @type {const} */ ([
+        ["slow", 200],
+        ["quick", 100],
+      ])) {
+        const buffer = await page.screenshot({ clip: { x: 0, y: 0, width, height: 50 } });
+        await page.getByLabel("Take a photo").setInputFiles({ name, mimeType: "image/png", buffer });
+      }
+      const scale = await page.evaluate(() => devicePixelRatio);
+      /** @param {Buffer} jpeg Its width is in its baseline frame's header. */
+      const jpegWidth = (jpeg) => jpeg.readUInt16BE(jpeg.indexOf(Buffer.from([0xff, 0xc0, 0x00, 0x11])) + 7);
+      await phone.press("Record"); // while the first is still being got ready
+      await page.evaluate("finish(); slow");
+      await eventually(() => {
+        const widths = site
+          .events()
+          .flatMap(({ body }) => (body.jpeg ? jpegWidth(Buffer.from(body.jpeg, "base64")) : []));
+        assert.deepEqual(
+          widths,
+          [200, 100].map((width) => width * scale),
+        );
+      });
+    },
+  );
 
   assert.deepEqual(phone.errors, []);
 });

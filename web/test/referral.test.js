@@ -6,7 +6,7 @@ import { after, before, test } from "node:test";
 import { controlsCutOff, phoneScreen, screenshot } from "./browser.js";
 import { openConsole, press } from "./operator.js";
 import { Phone } from "./phone.js";
-import { Site } from "./site.js";
+import { eventually, Site } from "./site.js";
 import { assertFits, switchLanguage } from "./wording.js";
 
 /** @type {Site} */
@@ -33,6 +33,8 @@ async function treat(key, name) {
   await write("task", { task: "tourniquet", text: "left thigh" });
   const { id } = await write("drug_order", { drug: "gentamicin", dose: "80 mg", route: "IV", every_h: 8 });
   await write("drug_dose", { order: id });
+  await write("lab_panel", { hb: "9 g/dl", potassium: "6.9 mmol/l" });
+  await write("lab_panel", { hb: "5.1 g/dl" });
 }
 
 /**
@@ -108,9 +110,56 @@ test("the console sends the patient back, and takes them in, at a phone's size",
   await screenshot(there, "console-admit");
 });
 
+test("the console and the command ask whether a chart with the patient's wristband is theirs", async (t) => {
+  await treat("P-3", "Sami Nasser");
+  await base.api("writes", {
+    type: "patient",
+    key: "P-3",
+    kind: "register",
+    body: { admit: true, alias: "Unknown man" },
+  });
+  const file = join(field.folder, "sami.referral");
+  const code = field.run("refer", "--patient", "P-3", "--out", file).split("\n").at(-1) ?? "";
+  assert.match(
+    base.run("admit", "--code", code, "--dry-run", file),
+    /P-3 \(Unknown man\).*Sami Nasser.*--answer P-3=same/,
+  );
+  assert.match(base.run("admit", "--code", code, "--dry-run", "--answer", "P-3=same", file), /wristband P-3\./);
+  assert.match(base.run("access"), /P-3.*beside a referral/);
+  const page = await openConsole(base);
+  t.after(() => page.context().close());
+  await press(page, "Patients");
+  await page.getByLabel("Referral file").setInputFiles(file);
+  await page.getByLabel("Its code").fill(code);
+  await press(page, "Open the referral");
+  await page.getByLabel("Are these one patient?").selectOption({ label: "One patient" });
+  await press(page, "Take the patient in");
+  await page.getByText(/^Taken in: /).waitFor();
+  assert.equal((await base.api("charts/patient/P-3")).patient.name, "Sami Nasser");
+});
+
+test("continuing an order confirms its next dose, and is checked like any other", async () => {
+  await base.api("writes", { type: "patient", key: "P-3", kind: "allergy", body: { substance: "gentamicin" } });
+  await receiver.openChart("P-3");
+  await receiver.press("Continue it");
+  await receiver.fill({ "That is right": true });
+  await receiver.press("Record");
+  await receiver.page.locator(".finding.danger").waitFor();
+  await assertFits(receiver.page, "continue-danger-en");
+  await receiver.goOn();
+  await receiver.page.locator(".order").waitFor();
+  await eventually(async () => {
+    const { patient, timeline } = await base.api("charts/patient/P-3");
+    const due = patient.doses[0].at + 8 * 3_600_000;
+    assert.deepEqual([timeline.at(-1).body.next_dose, patient.orders[0]?.due_at], [due, due]);
+  });
+  await receiver.press("Ward");
+});
+
 test("with no server at either site, one app refers and another takes in, in Arabic", async () => {
   await sender.openChart("P-1");
   await sender.sees("Nothing is missing from this chart.");
+  await receiver.record("Register", { Wristband: "P-1", Age: "35" }); // scanned at the gate, before his file came
   await Promise.all([field.stop(), base.stop()]);
   await sender.sees(/^No server: this chart/);
   await sender.record("Refer", {
@@ -119,7 +168,14 @@ test("with no server at either site, one app refers and another takes in, in Ara
     "Needs on the way": "oxygen and a nurse",
     "Sender's contact": "Dr Amina, channel 4",
   });
-  for (const text of ["vascular repair", "oxygen and a nurse", "channel 4", "Tourniquet on · left thigh"]) {
+  for (const text of [
+    "vascular repair",
+    "oxygen and a nurse",
+    "channel 4",
+    "Tourniquet on · left thigh",
+    "5.1 g/dl",
+    "6.9 mmol/l",
+  ]) {
     await sender.page.locator(".paper").getByText(text).waitFor();
   }
   await assertFits(sender.page, "referral-paper-en");
@@ -138,19 +194,32 @@ test("with no server at either site, one app refers and another takes in, in Ara
   await receiver.fill({ [arabic("referral.code")]: code.toLowerCase() });
   await receiver.press(arabic("referral.open"));
   await receiver.sees(arabic("engine.referral.lacksRecords"));
+  await receiver.sees(arabic("referral.whose"));
+  assert.equal(await receiver.page.getByText(arabic("referral.take_in")).count(), 0);
   await assertFits(receiver.page, "admit-ar");
+  await receiver.press(arabic("referral.same"));
   await receiver.press(arabic("referral.take_in"));
   await receiver.sees(arabic("referral.offers"));
   await assertFits(receiver.page, "received-ar");
 
   await switchLanguage(receiver, "en");
+  await receiver.press("Ward");
+  await receiver.sees("Referred orders to continue or decline: gentamicin");
   await receiver.press("To do");
+  await receiver.sees("Continue or decline the referred order · gentamicin");
   await receiver.press(/Tourniquet on · left thigh/);
   await receiver.sees("Allergic to codeine");
   await receiver.sees(/Sent by Amina\. Signed by a phone that calls itself theatre/);
   await assertFits(receiver.page, "received-en");
   assert.equal(await receiver.page.locator(".order").count(), 0);
-  await receiver.record("Continue it", {});
+  await receiver.press("Continue it");
+  await receiver.fill({ "Another time": true });
+  await receiver.press("Record");
+  await receiver.sees("Give the time of the next dose.");
+  await assertFits(receiver.page, "continue-en");
+  await receiver.fill({ "Cannot tell": true });
+  await receiver.press("Record");
+  await receiver.sees("Nobody could confirm when its next dose is due");
   await receiver.page
     .locator(".order")
     .getByText(/Last given/)

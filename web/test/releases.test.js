@@ -1,7 +1,7 @@
 // The app among servers of other releases, which scripts/other-releases builds.
 import assert from "node:assert/strict";
 import { basename, join } from "node:path";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import { Phone } from "./phone.js";
 import { binary, eventually, root, Site } from "./site.js";
 /** @import { TestContext } from "node:test" */
@@ -57,101 +57,106 @@ async function staysAheadOfAnOldServer(site, phone) {
   await phone.sees("Send records as a file"); // which 0.3.0 lacks
 }
 
-for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]) {
-  test(`the app of ${release} updates itself, loses nothing, and does not go back`, async (t) => {
-    const { site, phone } = await foundWith(t, program(release));
+// Each test has its own site, and mostly waits. One after another, they would outlast all the other files.
+const concurrency = Math.ceil(Number(process.env.BROWSER_TESTS_AT_ONCE ?? 1) / 4);
+
+await describe("releases", { concurrency }, () => {
+  for (const release of ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]) {
+    test(`the app of ${release} updates itself, loses nothing, and does not go back`, async (t) => {
+      const { site, phone } = await foundWith(t, program(release));
+      await site.destroy();
+      await phone.press("Ward");
+      await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+      site.binary = binary;
+      await site.serve("--kit", site.kit); // a blank server, which cannot finish its rebuild without this phone
+      await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+      await phone.enterPin();
+      await phone.sees("Unsent");
+      await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
+
+      const worker = "navigator.serviceWorker.ready.then((r) => (r.waiting ?? r.active).scriptURL)";
+      await eventually(async () => assert.doesNotMatch(await phone.page.evaluate(worker), /\/sw\.js$/));
+      await staysAheadOfAnOldServer(site, phone);
+    });
+  }
+
+  for (const { from, to } of [
+    { from: program("0.7.0"), to: binary },
+    { from: binary, to: program("later") },
+  ]) {
+    test(`a waiting tab of ${basename(from)} does not hold an update back`, async (t) => {
+      const { site, phone } = await foundWith(t, from);
+      const waiting = await phone.newTab();
+      await waiting.sees("Open in another tab");
+      await phone.page.bringToFront();
+      await site.stop();
+      await phone.press("Ward");
+      await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+
+      site.binary = to;
+      await site.serve();
+      await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+      await phone.enterPin();
+      await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
+    });
+  }
+
+  test("an update of the same protocol waits for its user, and loses nothing", async (t) => {
+    const { site, phone } = await foundWith(t, binary);
     await site.destroy();
     await phone.press("Ward");
     await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
 
-    site.binary = binary;
-    await site.serve("--kit", site.kit); // a blank server, which cannot finish its rebuild without this phone
-    await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+    site.binary = program("patched");
+    await site.serve("--kit", site.kit);
+    await phone.press("More");
+    await eventually(async () => {
+      await lookForWorker(phone);
+      assert.ok(await phone.button("Restart with the update").isVisible());
+    });
+    await phone.press("Restart with the update");
     await phone.enterPin();
     await phone.sees("Unsent");
     await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
+  });
 
-    const worker = "navigator.serviceWorker.ready.then((r) => (r.waiting ?? r.active).scriptURL)";
-    await eventually(async () => assert.doesNotMatch(await phone.page.evaluate(worker), /\/sw\.js$/));
+  test("an app that was installed from this release does not go back", async (t) => {
+    const { site, phone } = await foundWith(t, binary, program("0.3.0"));
     await staysAheadOfAnOldServer(site, phone);
   });
-}
 
-for (const { from, to } of [
-  { from: program("0.7.0"), to: binary },
-  { from: binary, to: program("later") },
-]) {
-  test(`a waiting tab of ${basename(from)} does not hold an update back`, async (t) => {
-    const { site, phone } = await foundWith(t, from);
-    const waiting = await phone.newTab();
-    await waiting.sees("Open in another tab");
-    await phone.page.bringToFront();
+  test("a later protocol at another address updates the app, and loses nothing", async (t) => {
+    const { site, phone } = await foundWith(t, binary);
     await site.stop();
     await phone.press("Ward");
     await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
 
-    site.binary = to;
+    site.binary = program("later");
+    site.url = "";
     await site.serve();
-    await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+    await phone.press("More");
+    await phone.press("The server has a new address");
+    await phone.page.getByLabel("The address on the server's screen").fill(site.url);
+    await phone.press("Look there");
     await phone.enterPin();
     await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
   });
-}
 
-test("an update of the same protocol waits for its user, and loses nothing", async (t) => {
-  const { site, phone } = await foundWith(t, binary);
-  await site.destroy();
-  await phone.press("Ward");
-  await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
+  test("browsers of 0.7.0 unlock their upgraded server, and are then updated", async (t) => {
+    const { site, phone } = await foundWith(t, program("0.7.0"));
+    const others = [];
+    for (const name of ["blue", "green"]) others.push(await Phone.enrol(site, { name, carer: "Amina" }));
+    await eventually(() => assert.ok(!JSON.parse(site.run("status", "--json")).role.key_on_disk));
+    for (const other of others) await other.close();
+    await site.stop();
+    await phone.press("Ward");
+    await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
 
-  site.binary = program("patched");
-  await site.serve("--kit", site.kit);
-  await phone.press("More");
-  await eventually(async () => {
-    await lookForWorker(phone);
-    assert.ok(await phone.button("Restart with the update").isVisible());
+    site.binary = binary;
+    await site.serve();
+    await lookForWorker(phone).catch(() => {}); // the page may restart under the question
+    await phone.enterPin();
+    await eventually(() => assert.match(site.run("export", "--partial"), /P-2/));
   });
-  await phone.press("Restart with the update");
-  await phone.enterPin();
-  await phone.sees("Unsent");
-  await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
-});
-
-test("an app that was installed from this release does not go back", async (t) => {
-  const { site, phone } = await foundWith(t, binary, program("0.3.0"));
-  await staysAheadOfAnOldServer(site, phone);
-});
-
-test("a later protocol at another address updates the app, and loses nothing", async (t) => {
-  const { site, phone } = await foundWith(t, binary);
-  await site.stop();
-  await phone.press("Ward");
-  await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
-
-  site.binary = program("later");
-  site.url = "";
-  await site.serve();
-  await phone.press("More");
-  await phone.press("The server has a new address");
-  await phone.page.getByLabel("The address on the server's screen").fill(site.url);
-  await phone.press("Look there");
-  await phone.enterPin();
-  await eventually(() => assert.deepEqual(keys(site), ["P-1", "P-2"]));
-});
-
-test("browsers of 0.7.0 unlock their upgraded server, and are then updated", async (t) => {
-  const { site, phone } = await foundWith(t, program("0.7.0"));
-  const others = [];
-  for (const name of ["blue", "green"]) others.push(await Phone.enrol(site, { name, carer: "Amina" }));
-  await eventually(() => assert.ok(!JSON.parse(site.run("status", "--json")).role.key_on_disk));
-  for (const other of others) await other.close();
-  await site.stop();
-  await phone.press("Ward");
-  await phone.record("Register", { Wristband: "P-2", Name: "Unsent" });
-
-  site.binary = binary;
-  await site.serve();
-  await lookForWorker(phone).catch(() => {}); // the page may restart under the question
-  await phone.enterPin();
-  await eventually(() => assert.match(site.run("export", "--partial"), /P-2/));
 });

@@ -9,7 +9,8 @@ import { eventually, Site } from "./site.js";
 import { commandLinePhone, load } from "./ward.js";
 
 const smallPages = ["--rig", JSON.stringify({ PageSize: 64 })];
-// About 20 MB, which is twice what a phone keeps readable.
+const budget = 64e6; // the least
+// About 20 MB, which is twice what a phone with that budget keeps readable.
 const notes = Array.from({ length: 3200 }, (_, i) =>
   JSON.stringify({
     type: "stores",
@@ -36,7 +37,7 @@ test("browsers alone rebuild a server from shares", async (t) => {
   /** @type {Phone[]} */
   const phones = [];
   t.after(() => Promise.all(phones.map((phone) => phone.close())));
-  for (let i = 0; i < 7; i++) phones.push(await Phone.enrol(site, { name: `phone-${i}`, carer: "Amina" }));
+  for (let i = 0; i < 7; i++) phones.push(await Phone.enrol(site, { name: `phone-${i}`, carer: "Amina", budget }));
   const [first, second, ...others] = /** @type {[Phone, Phone, ...Phone[]]} */ (phones);
   const writer = await commandLinePhone(site, "writer");
   await load(site, writer.stdin, notes);

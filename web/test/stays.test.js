@@ -144,6 +144,8 @@ test("returns, paperwork and To sort", async (t) => {
     await a.record("Dose", { Drug: "ketamine", [amount]: "20 mg" });
     await a.record("Discharge", { Home: true });
     await a.record("Vitals", { "Last stay's paperwork": true, Pulse: "70" });
+    await a.press("Trends, fluids and labs");
+    await a.record("Fluids", { "Last stay's paperwork": true, Urine: "120" });
     await a.press("Ward");
     await a.sees("0 patients");
 

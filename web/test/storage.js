@@ -1,16 +1,23 @@
 // Fills a phone's storage, and frees it.
+import assert from "node:assert/strict";
 /** @import { CDPSession } from "playwright-core" */
 /** @import { Phone } from "./phone.js" */
 
-/** Chromium goes by the room that it last saw, until a write seems not to fit. */
-const askForTooMuch = () =>
+/** The app's own files count against an address's room, and take about half of this. */
+const ample = 50e6;
+
+/**
+ * Chromium goes by the room that it last saw, until a write seems not to fit.
+ * @param {number} bytes
+ */
+const askForTooMuch = (bytes) =>
   new Promise((refused) => {
     const opening = indexedDB.open("ballast");
     opening.onupgradeneeded = () => opening.result.createObjectStore("ballast");
     opening.onerror = refused;
     opening.onsuccess = () => {
       const table = opening.result.transaction("ballast", "readwrite").objectStore("ballast");
-      table.put(new Blob([new Uint8Array(30e6)]), 0);
+      table.put(new Blob([new Uint8Array(bytes)]), 0);
       table.transaction.onabort = refused;
     };
   });
@@ -32,20 +39,27 @@ export class Storage {
    * Must be called before the app is first opened, so that Chromium never sees more room than `fill` asks for.
    * @param {Phone} phone
    * @param {string} origin
+   * @param {number} [room] In bytes.
    */
-  static async limit(phone, origin) {
+  static async limit(phone, origin, room) {
     const storage = new Storage(phone, await phone.page.context().newCDPSession(phone.page), origin);
-    await storage.free();
+    await storage.free(room);
     return storage;
   }
 
   async fill() {
     await this.#allow(1);
-    await this.phone.page.evaluate(askForTooMuch);
+    await this.phone.page.evaluate(askForTooMuch, ample);
   }
 
-  free() {
-    return this.#allow(25e6);
+  async free(room = ample) {
+    assert.ok((await this.used()) < 0.8 * room, "the app has outgrown the room that its tests give it");
+    await this.#allow(room);
+  }
+
+  /** The bytes that the address uses. */
+  async used() {
+    return (await this.devtools.send("Storage.getUsageAndQuota", { origin: this.origin })).usage;
   }
 
   /** @param {number} quotaSize */

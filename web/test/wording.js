@@ -13,10 +13,32 @@ import { root } from "./site.js";
  * @returns {(key: string) => string}
  */
 export function messages(tag) {
-  const folder = join(root, "web", "languages", tag);
-  const areas = readdirSync(folder).map((name) => JSON.parse(readFileSync(join(folder, name), "utf8")));
-  const catalogue = Object.assign({}, ...areas);
+  const catalogue = catalogueOf(tag);
   return (key) => catalogue[key] ?? key;
+}
+
+/**
+ * @param {string} tag
+ * @returns {Record<string, string>}
+ */
+function catalogueOf(tag) {
+  const folder = join(root, "web", "languages", tag);
+  return Object.assign({}, ...readdirSync(folder).map((name) => JSON.parse(readFileSync(join(folder, name), "utf8"))));
+}
+
+/**
+ * Gives a function that makes a pattern of each way in which a language words some English. Any other text stands for itself.
+ * @param {string} tag
+ * @returns {(english: string) => string}
+ */
+export function translations(tag) {
+  const [source, target] = [Object.entries(catalogueOf("en")), catalogueOf(tag)];
+  return (english) => {
+    const found = source.flatMap(([key, text]) =>
+      text.toLowerCase() === english.toLowerCase() ? (target[key] ?? []) : [],
+    );
+    return (found.length > 0 ? found : [english]).map((text) => text.replace(/[.*+?^${}()|[\]\\/]/g, "\\$&")).join("|");
+  };
 }
 
 /**

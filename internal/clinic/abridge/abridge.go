@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -162,8 +163,8 @@ func (a *abridger) matters(e *event.Entry) bool {
 	if !record.Folded(a.entity) {
 		return kind == record.KindCorrection
 	}
-	_, known := record.KnownKinds[kind]
-	return known && !record.Observation(kind) || onTwoPatients(e) || a.amended[e.ID] && kind == record.KindVitals
+	keep := kinds.Of(kind).Keep
+	return keep == kinds.Essential || keep == kinds.Whole || record.MayBeAwaited(e) || onTwoPatients(e) || a.amended[e.ID] && kind == record.KindVitals
 }
 
 // onTwoPatients is true of the entries that would be counted twice if they were left out of two merged chains.
@@ -228,16 +229,11 @@ const (
 	rankCount
 )
 
-var whoAndWhere = []string{
-	record.KindAllergy, record.KindTriage, record.KindRegister, record.KindMove, record.KindDischarge,
-	record.KindMerge, record.KindSplit, record.KindCorrection, record.KindAcknowledge, record.KindFiling,
-}
-
 func rankOf(e *event.Entry) int {
-	switch kind := record.KindOf(e.Kind); {
-	case slices.Contains(whoAndWhere, kind):
+	switch d := record.DescriptorOf(e.Kind); {
+	case d.Is(kinds.Outlasts):
 		return rankWhoAndWhere
-	case slices.Contains(record.EssentialKinds, kind):
+	case d.Keep == kinds.Essential:
 		return rankEssential
 	}
 	return rankOther

@@ -9,7 +9,7 @@ import (
 )
 
 // bareFields are those that say what a unit of blood is and what became of it, and which records stand.
-var bareFields = []string{"group", "product", "expires", "target", "into", "records", "alert", "status"}
+var bareFields = []string{"group", "product", "expires", "target", "into", "records", "alert", "status", "label"}
 
 // Bare gives the body of a unit's record without anyone's words, which may tell of a patient. Such bodies give the unit the
 // same contents and fate. A missing body stays missing.

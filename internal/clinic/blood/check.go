@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -13,8 +14,12 @@ import (
 
 // A Check is the key to write under for a label that was typed or scanned, and the reasons to look at the bag again.
 type Check struct {
-	Key      string          `json:"key"`
-	Warnings []phrase.Phrase `json:"warnings"`
+	Key      string       `json:"key"`
+	Findings finding.List `json:"findings"`
+}
+
+func (c *Check) ask(question phrase.Phrase) {
+	c.Findings = append(c.Findings, finding.Question(question))
 }
 
 // UnitKey gives the key that a label names. See UnitKeyOf.
@@ -31,17 +36,17 @@ func (s Site) knows(key string) bool {
 // A label that is merely short for a bag's becomes that bag's. Any other is kept, since it may prove to be another bag.
 // A site's own number is looked for among the keys in stock, since nothing else ties it to that number with a code.
 func (s Site) CheckTransfusion(key, patientGroup string, now int64, stock ...string) (Check, error) {
-	check := Check{Key: key, Warnings: []phrase.Phrase{}}
+	check := Check{Key: key, Findings: finding.List{}}
 	coded := slices.DeleteFunc(slices.Clone(stock), func(bag string) bool { return record.KeyOf(withoutCode(bag)) != record.KeyOf(key) })
 	switch number := withoutCode(key); {
 	case s.knows(key):
 	case len(coded) == 1 && strings.ContainsAny(record.KeyOf(key), words.Digits):
-		check.Warnings = append(check.Warnings, phrase.Say("label.takenForBag", "label", key, "unit", coded[0]))
+		check.ask(phrase.Say("label.takenForBag", "label", key, "unit", coded[0]))
 		check.Key, key = coded[0], coded[0]
 	case len(coded) > 0:
-		check.Warnings = append(check.Warnings, phrase.Say("label.couldBe", "units", phrase.List(phrase.Or, record.Head(coded, mostNamed))))
+		check.ask(phrase.Say("label.couldBe", "units", phrase.List(phrase.Or, record.Head(coded, mostNamed))))
 	case s.knows(number):
-		check.Warnings = append(check.Warnings, phrase.Say("label.takenForNumber", "label", key, "unit", number))
+		check.ask(phrase.Say("label.takenForNumber", "label", key, "unit", number))
 		check.Key, key = number, number
 	}
 	d, err := s.donation(key)
@@ -53,31 +58,31 @@ func (s Site) CheckTransfusion(key, patientGroup string, now int64, stock ...str
 	switch {
 	case len(b.candidates) > 0:
 		meant = b.candidates
-		check.Warnings = append(check.Warnings, phrase.Say("label.couldBe", "units", inWords(meant)))
+		check.ask(phrase.Say("label.couldBe", "units", inWords(meant)))
 	case labelOf(key).shortFor(b.label):
 		check.Key = b.key
 		if b.code == "" && len(d) > 1 { // it may be another of the donation, whose code was left out
-			check.Warnings = append(check.Warnings, phrase.Say("label.short", "unit", b.inWords()))
+			check.ask(phrase.Say("label.short", "unit", b.inWords()))
 		}
 	default:
-		check.Warnings = append(check.Warnings, phrase.Say("label.takenForBag", "label", key, "unit", b.inWords()))
+		check.ask(phrase.Say("label.takenForBag", "label", key, "unit", b.inWords()))
 	}
-	var reasons []phrase.Phrase // about a bag that is known, which matter more than its label, and so come first
+	var reasons finding.List // about a bag that is known, which matter more than its label, and so come first
 	for _, one := range meant {
 		u, err := s.unit(one)
 		if err != nil {
 			return Check{}, err
 		}
 		undated := phrase.When(!u.Unreceived && u.Expires == 0 && u.UnreadExpires == "", phrase.Say("unit.noExpiry"))
-		for _, warning := range phrase.Said(append(u.Warnings(patientGroup, now), undated)...) {
+		for _, f := range finding.Of(append(u.CheckGiving(patientGroup, now), finding.Question(undated))...) {
 			if len(meant) > 1 {
-				check.Warnings = append(check.Warnings, phrase.Say("label.ifItIs", "unit", one.key, "warning", warning))
+				check.Findings = append(check.Findings, f.Worded(phrase.Say("label.ifItIs", "unit", one.key, "warning", f.Text)))
 			} else {
-				reasons = append(reasons, warning)
+				reasons = append(reasons, f)
 			}
 		}
 	}
-	check.Warnings = slices.Insert(check.Warnings, 0, reasons...)
+	check.Findings = slices.Insert(check.Findings, 0, reasons...)
 	return check, nil
 }
 
@@ -90,13 +95,13 @@ func (s Site) CheckReceipt(key, product string, expires, now int64) (Check, erro
 	if err != nil {
 		return Check{}, err
 	}
-	check := Check{Key: key, Warnings: []phrase.Phrase{}}
+	check := Check{Key: key, Findings: finding.List{}}
 	if expires != 0 && now > expires {
-		check.Warnings = append(check.Warnings, hasExpired)
+		check.ask(hasExpired)
 	}
 	own := labelOf(key)
 	if own.code != "" && !own.whole() {
-		check.Warnings = append(check.Warnings, phrase.Label("label.partCode", own.code))
+		check.ask(phrase.Label("label.partCode", own.code))
 	}
 	for _, b := range d {
 		sameProduct := cmp.Or(b.product, product) == cmp.Or(product, b.product)
@@ -107,10 +112,10 @@ func (s Site) CheckReceipt(key, product string, expires, now int64) (Check, erro
 			if err != nil {
 				return Check{}, err
 			}
-			check.Warnings = append(check.Warnings, phrase.Join(" ", phrase.Say("label.receivedAlready", "unit", b.inWords()),
+			check.ask(phrase.Join(" ", phrase.Say("label.receivedAlready", "unit", b.inWords()),
 				u.used(), phrase.Say("label.anotherProduct")))
 		case product != "" && product == b.product:
-			check.Warnings = append(check.Warnings, phrase.Say("label.sameProduct", "unit", b.inWords()))
+			check.ask(phrase.Say("label.sameProduct", "unit", b.inWords()))
 		}
 	}
 	return check, nil

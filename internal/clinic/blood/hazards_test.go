@@ -138,8 +138,8 @@ func TestPlasmaUnderTheSameNumberNeverHidesRedCells(t *testing.T) {
 		s := stocked()
 		s.Write(1, c.cells, "blood_receive", `{"group":"A+","product":%q}`, c.cellsProduct)
 		s.Write(1, c.plasma, "blood_receive", `{"group":"A+","product":"plasma"}`)
-		if check := must(site(s).Blood().CheckTransfusion(c.cells, "O-", 0)); !strings.Contains(strings.Join(english.Each(check.Warnings), ""), "Not compatible") {
-			t.Errorf("%+v draws %q", c, english.Each(check.Warnings))
+		if check := must(site(s).Blood().CheckTransfusion(c.cells, "O-", 0)); !strings.Contains(strings.Join(english.Each(check.Findings.Texts()), ""), "Not compatible") {
+			t.Errorf("%+v draws %q", c, english.Each(check.Findings.Texts()))
 		}
 		s.Write(1, "P "+c.cells, "transfusion", `{}`)
 		wantOpen(t, s, "P", "Not compatible")
@@ -159,10 +159,10 @@ func TestEachFormWarnsOfWhatIsWrongWithItsUnit(t *testing.T) {
 	s.Write(1, "P G1", "transfusion", `{}`)
 	units := site(s).Blood()
 	for says, warnings := range map[string][]string{
-		"has expired":            english.Each(must(units.CheckReceipt("G2", "plasma", 1, 2)).Warnings),
-		"was never received":     english.Each(must(units.CheckTransfusion("G2", "O-", 0)).Warnings),
-		"recorded as given to P": english.Each(must(units.Unit("G1")).DiscardWarnings()),
-		"taken to be G1":         english.Each(must(units.CheckTransfusion("G1-RC", "O-", 0)).Warnings),
+		"has expired":            english.Each(must(units.CheckReceipt("G2", "plasma", 1, 2)).Findings.Texts()),
+		"was never received":     english.Each(must(units.CheckTransfusion("G2", "O-", 0)).Findings.Texts()),
+		"recorded as given to P": english.Each(must(units.Unit("G1")).CheckMovement("blood_discard", 0).Texts()),
+		"taken to be G1":         english.Each(must(units.CheckTransfusion("G1-RC", "O-", 0)).Findings.Texts()),
 		"kept in fridge 2":       {english.Of(clinic.Describe(must(units.Unit("G1")).Timeline[0]))},
 	} {
 		if !strings.Contains(strings.Join(warnings, " "), says) {

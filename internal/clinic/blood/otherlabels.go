@@ -1,6 +1,9 @@
 package blood
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -14,7 +17,7 @@ import (
 // system can write on the number alone, or add a code to it.
 
 // usualCodes are what is written after a number for each product. Nothing lists the charts that begin with a number, so a bag
-// can only look under these.
+// can only look under these, and under any label that a server has noted on its chart.
 var usualCodes = map[string][]string{
 	"red_cells": {"RC", "RBC", "PRBC"}, "whole_blood": {"WB"}, "plasma": {"PL", "FFP"}, "platelets": {"PL", "PLT"},
 	"": {"RC", "RBC", "PRBC", "WB", "PL", "FFP", "PLT"},
@@ -33,7 +36,29 @@ func (u *Unit) OtherLabels() (labels []event.Entity) {
 			labels = append(labels, event.Entity{Type: record.UnitType, Key: u.Key + "-" + code})
 		}
 	}
+	for _, label := range u.NotedLabels {
+		labels = append(labels, event.Entity{Type: record.UnitType, Key: label})
+	}
 	return labels
+}
+
+// BareNumber gives the number of a site's own label, if a bag that was received under that alone would not look under the label.
+func BareNumber(label string) (number string, found bool) {
+	number = withoutCode(label)
+	usual := slices.Contains(usualCodes[""], record.KeyOf(strings.TrimPrefix(label[len(number):], "-")))
+	return number, IsLocal(label) && !usual && strings.ContainsAny(record.KeyOf(number), words.Digits)
+}
+
+// LabelNote gives the record that leads a bag to such a label, and an idempotency key by which it is written only once.
+func LabelNote(bag event.Entity, label string) (key string, note event.Write) {
+	body, _ := json.Marshal(map[string]string{"label": label}) // a text cannot fail
+	key = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "label %q %q %q", bag.Type, bag.Key, label)))
+	return key, event.Write{Kind: record.KindBloodLabel, Entities: []event.Entity{bag}, Body: body}
+}
+
+func notedLabels(h record.History) []string {
+	noted := h.Of(record.KindBloodLabel).Values(func(r *record.Record) string { return r.Field("label") })
+	return slices.DeleteFunc(noted, func(label string) bool { return label == "" || len(label) > event.MaxName })
 }
 
 // doubtOtherLabels raises whatever used up a bag under one of the unit's OtherLabels, unless that was received as a bag of its own.

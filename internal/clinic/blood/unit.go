@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -43,6 +44,8 @@ type Unit struct {
 	SameAs string   `json:"same_as,omitempty"`
 	// MaybeUsed says what was done under a label that fits this unit and another of its donation.
 	MaybeUsed []phrase.Phrase `json:"maybe_used,omitempty"`
+	// NotedLabels are those under which the unit's number was used with an unusual code.
+	NotedLabels []string `json:"-" cbor:"noted_labels,omitempty"`
 	// Candidates are the units that Key could mean, if it fits several.
 	Candidates []string `json:"candidates,omitempty"`
 	// Chains are the entities that the fold read. The chart is whole only if all of them are.
@@ -114,6 +117,7 @@ func (b *bag) state() *Unit {
 	for _, candidate := range b.candidates {
 		u.Candidates = append(u.Candidates, candidate.key)
 	}
+	u.NotedLabels = notedLabels(h)
 	b.contents = contentsOf(h)
 	b.contents.fill(u)
 	u.groups = b.contents.groups.Values(groupOf)
@@ -149,6 +153,8 @@ func (s Site) unit(b *bag) (*Unit, error) {
 	b.contents.raiseDisputes(in, b.key)
 	doubtfulLabels(in, b)
 	doubtfulTwins(in, u, b)
+	in.RaiseUnchecked(func(spell roster.BlindSpell) bool { return u.InStock() && len(h) > 0 && h[0].WrittenBy(spell) },
+		func(until phrase.Phrase) phrase.Phrase { return phrase.Say("alert.uncheckedUnit", "time", until) })
 	err := s.doubtOtherLabels(in, u)
 	in.RaiseTooLarge()
 	u.Alerts, _ = in.Worded()
@@ -188,6 +194,9 @@ func (u *Unit) apply(r *record.Record) {
 		if u.OutSince != 0 {
 			u.LongestOut = max(u.LongestOut, r.At()-u.OutSince)
 			u.OutSince = 0
+		}
+		if u.Fate == FateInStock { // it never left, so it is where it was unless the record says otherwise
+			holder = cmp.Or(holder, u.Holder)
 		}
 	case record.KindTransfusion:
 		u.addPatient(r)

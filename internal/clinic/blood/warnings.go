@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"lifeboat/internal/clinic/finding"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
@@ -19,63 +21,66 @@ const (
 
 var hasExpired = phrase.Say("unit.expired")
 
-// Warnings lists the reasons not to give the unit, at a time in Unix milliseconds, to a patient of a blood group.
-// They are advice: the record of a transfusion is always kept.
-func (u *Unit) Warnings(patientGroup string, now int64) []phrase.Phrase {
-	warnings := []phrase.Phrase{}
+// CheckGiving lists the reasons not to give the unit, at a time in Unix milliseconds, to a patient of a blood group.
+func (u *Unit) CheckGiving(patientGroup string, now int64) finding.List {
+	var found finding.List
 	switch {
 	case u.Unreceived: // which is among its cautions
 	case words.IsUnknown(u.Group):
-		warnings = append(warnings, phrase.Say("group.unitUnknown"))
+		found = append(found, finding.Question(phrase.Say("group.unitUnknown")))
 	case words.IsUnknown(patientGroup) && IsGroup(u.Group) && !suitsEveryone(u.Group, u.Product):
-		warnings = append(warnings, phrase.Say("group.patientUnknown"))
+		found = append(found, finding.Danger(phrase.Say("group.patientUnknown")))
 	}
 	for _, clash := range clashes(u.Group, u.Product, patientGroup) {
-		warnings = append(warnings, clash.text)
+		found = append(found, finding.Danger(clash.text))
 	}
 	switch {
 	case strings.Contains(u.Product, eitherProduct):
-		warnings = append(warnings, phrase.Label("unit.eitherProduct", productInWords(u.Product)))
+		found = append(found, finding.Question(phrase.Label("unit.eitherProduct", productInWords(u.Product))))
 	case u.Product != "" && !slices.Contains(products, u.Product):
-		warnings = append(warnings, phrase.Label("unit.unknownProduct", u.Product))
+		found = append(found, finding.Question(phrase.Label("unit.unknownProduct", u.Product)))
 	}
-	return append(warnings, u.Cautions(now)...)
+	return finding.Of(append(found, u.checkFitness(now)...)...)
 }
 
-// Cautions lists the reasons not to give the unit to anyone, and so not to take it from the cold store.
-func (u *Unit) Cautions(now int64) []phrase.Phrase {
-	return phrase.Said(
-		u.used(),
-		phrase.When(u.Unreceived, phrase.Say("unit.unchecked")),
-		phrase.Label("unit.maybeUsed", phrase.List(phrase.Say("commaOr"), u.MaybeUsed)),
-		phrase.When(u.expiredAt(now), hasExpired),
-		phrase.Label("unit.expiryUnread", u.UnreadExpires),
-		phrase.When(u.untimed, phrase.Say("unit.untimed")),
-		phrase.When(u.returnedLate(), phrase.Say("unit.returnedLate", "minutes", returnWithin.Minutes())),
-		phrase.When(u.Fate == FateOut && u.outFor(now) > transfuseWithin, phrase.Say("unit.outTooLong", "hours", transfuseWithin.Hours())),
+// checkFitness lists the reasons not to give the unit to anyone, and so not to take it from the cold store.
+func (u *Unit) checkFitness(now int64) finding.List {
+	return finding.Of(
+		finding.Danger(u.used()),
+		finding.Question(phrase.When(u.Unreceived, phrase.Say("unit.unchecked"))),
+		finding.Danger(phrase.Label("unit.maybeUsed", phrase.List(phrase.Say("commaOr"), u.MaybeUsed))),
+		finding.Danger(phrase.When(u.expiredAt(now), hasExpired)),
+		finding.Question(phrase.Label("unit.expiryUnread", u.UnreadExpires)),
+		finding.Question(phrase.When(u.untimed, phrase.Say("unit.untimed"))),
+		finding.Danger(phrase.When(u.returnedLate(), phrase.Say("unit.returnedLate", "minutes", returnWithin.Minutes()))),
+		finding.Danger(phrase.When(u.Fate == FateOut && u.outFor(now) > transfuseWithin, phrase.Say("unit.outTooLong", "hours", transfuseWithin.Hours()))),
 	)
 }
 
-// ReturnWarnings lists the reasons not to put the unit back in stock.
-func (u *Unit) ReturnWarnings(now int64) []phrase.Phrase {
-	warnings := u.Cautions(now)
-	if out := u.outFor(now); u.Fate == FateOut && out > returnWithin && out <= transfuseWithin {
-		warnings = append(warnings, phrase.Say("unit.notBack", "minutes", returnWithin.Minutes()))
+// Cautions gives those reasons in words, for a list of units.
+func (u *Unit) Cautions(now int64) []phrase.Phrase { return u.checkFitness(now).Texts() }
+
+// CheckMovement lists the reasons not to record a handover, a return or a discard of the unit.
+func (u *Unit) CheckMovement(kind string, now int64) finding.List {
+	if kind == record.KindBloodDiscard {
+		return finding.Questions(u.doubtOfDiscard())
 	}
-	return warnings
+	out := u.outFor(now)
+	tooWarm := kind == record.KindBloodReturn && u.Fate == FateOut && out > returnWithin && out <= transfuseWithin
+	return finding.Of(append(u.checkFitness(now), finding.Danger(phrase.When(tooWarm, phrase.Say("unit.notBack", "minutes", returnWithin.Minutes()))))...)
 }
 
-// DiscardWarnings lists the reasons to look at the label again before discarding the unit.
-func (u *Unit) DiscardWarnings() []phrase.Phrase {
+// doubtOfDiscard gives any reason to look at the label again before discarding the unit.
+func (u *Unit) doubtOfDiscard() phrase.Phrase {
 	switch {
 	case u.Fate == FateTransfused:
-		return []phrase.Phrase{u.used() + " " + phrase.Say("unit.discardGiven")}
+		return u.used() + " " + phrase.Say("unit.discardGiven")
 	case u.Fate == FateDiscarded:
-		return []phrase.Phrase{phrase.Say("unit.discardedAlready")}
+		return phrase.Say("unit.discardedAlready")
 	case u.Unreceived:
-		return []phrase.Phrase{phrase.Say("unit.neverReceived")}
+		return phrase.Say("unit.neverReceived")
 	}
-	return []phrase.Phrase{}
+	return ""
 }
 
 // Available reports whether the unit is in the cold store, with no reason not to give it.

@@ -12,6 +12,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
@@ -210,10 +211,13 @@ func (s *Story) Ward(id event.ID) string { return s.PhoneWards[id.Phone] }
 func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Values(s.PhoneWards))) }
 
 // Unheard is empty, since a story has no roster.
-func (s *Story) Unheard() map[event.Term][]event.Term { return nil }
+func (s *Story) Unheard() map[event.Term][]event.Unheard { return nil }
 
 // CopiedPhones is empty, since each of a story's writes has a boot of its own.
 func (s *Story) CopiedPhones() []event.PhoneID { return nil }
+
+// BlindSpells is empty.
+func (s *Story) BlindSpells() []roster.BlindSpell { return nil }
 
 // WrittenOff is empty.
 func (s *Story) WrittenOff() event.Spans { return nil }

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/identity"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -66,7 +67,7 @@ type fact struct {
 }
 
 // countedKinds are the records that facts come from.
-var countedKinds = []string{record.KindRegister, record.KindMove, record.KindSurgery, record.KindDischarge}
+var countedKinds = append(kinds.Where(func(d *kinds.Descriptor) bool { return len(d.Report) > 0 }), record.KindMove)
 
 // Digest finds the facts of one chart. It is told whether records that they rest on were left out for want of room.
 func Digest(c clinic.Case, cut bool) Patient {
@@ -77,7 +78,7 @@ func Digest(c clinic.Case, cut bool) Patient {
 	stayOf := map[event.ID]int{}
 	for i, stay := range c.Stays {
 		p.addStay(c, stay)
-		for _, r := range stay.Landmarks {
+		for _, r := range slices.Concat(stay.Landmarks, stay.Ticking) {
 			stayOf[r.ID] = i + 1
 		}
 	}

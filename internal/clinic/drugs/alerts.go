@@ -11,6 +11,7 @@ import (
 func (l *List) Raise(in *record.Inbox) {
 	l.raiseParted(in)
 	l.raiseSharedIDs(in)
+	l.raiseContradictions(in)
 	l.raiseUnknown(in)
 	l.raiseDoubleDoses(in)
 	l.raiseDisputedInfusions(in)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -17,26 +18,29 @@ type Allergy struct {
 	Substance string   `json:"substance"`
 	Reaction  string   `json:"reaction,omitempty"`
 	Severity  string   `json:"severity,omitempty"`
+	// Category is NoDrug if whoever recorded the allergy said that it is to a food, or to something else that is no drug.
+	Category string `json:"category,omitempty"`
+
+	described bool // its substance is "unknown" or the like, and it has a note, which may tell of a reaction
 }
 
+// NoDrug is that category. It is also the option by which staff say so later, when a form asks.
+const NoDrug = fhir.NoDrug
+
 var (
-	// substanceFields are where an allergy may name its substance. In FHIR, any one of a concept's codings may have the name.
-	substanceFields = []string{"substance", "code", "code.coding.0.display", "text", "note", "code.coding.#(display).display"}
-	// denials are the ways to write that a patient has no known allergy, in each of the app's languages.
-	denials = folded("no", "none", "nil", "nka", "nkda", "none known", "nil known", "no allergy", "no allergies",
-		"no known allergy", "no known allergies", "no known drug allergy", "no known drug allergies",
-		"non", "aucun", "aucune", "néant", "aucune connue", "aucune allergie", "aucune allergie connue",
-		"aucune allergie médicamenteuse connue", "pas d'allergie", "pas d'allergies", "pas d'allergie connue",
-		"ninguno", "ninguna", "ninguna conocida", "sin alergias", "sin alergias conocidas", "sin alergias medicamentosas conocidas",
-		"ні", "немає", "нема", "алергій немає", "відомих алергій немає", "відомих алергій на ліки немає",
-		"لا", "لا يوجد", "لا توجد", "لا توجد حساسية", "لا يوجد حساسية", "لا حساسية", "لا حساسية دوائية معروفة")
-	// otherAllergens are the common ones that are no drug. They need not stop the form for every drug.
-	otherAllergens = spellings("latex لاتكس латекс plaster plasters tape pollen dust shellfish")
+	// otherAllergens are the words of the common ones that are no drug, in each of the app's languages.
+	otherAllergens = spellings("latex rubber plaster plasters tape adhesive nickel wool pollen grass dust mites mould mold hay fever hayfever " +
+		"cat cats dog dogs bee bees wasp wasps insect sting stings food foods egg eggs milk cow cows dairy cheese lactose gluten wheat soy soya " +
+		"sesame nut nuts tree peanut peanuts groundnut groundnuts fish seafood shellfish shrimp prawn prawns crab " +
+		"strawberry strawberries banana bananas kiwi mango citrus tomato tomatoes chocolate honey beans " +
+		"sparadrap poussière acariens abeille abeilles guêpe aliment aliments œuf œufs oeuf oeufs lait blé soja arachide arachides cacahuètes noix " +
+		"poisson crustacés fruits mer fraises esparadrapo polen polvo ácaros abeja abejas alimento alimentos huevo huevos leche trigo " +
+		"maní cacahuete cacahuetes nueces frutos secos pescado marisco mariscos fresas " +
+		"латекс пластир пилок пил бджоли бджіл укуси яйця молоко глютен горіхи арахіс риба рибу морепродукти полуниця цитрусові мед " +
+		"لاتكس اللاتكس غبار الغبار نحل النحل بيض البيض حليب الحليب قمح القمح مكسرات المكسرات فول الفول سوداني السوداني سمك السمك فراولة الفراولة")
 	// remarks say what an allergy did, or when. They name no substance, and so clear no drug.
 	remarks = spellings("allergic reaction rash hives urticaria itch itching swelling anaphylaxis nausea vomiting mild moderate severe " +
 		"child childhood allergique éruption urticaire anaphylaxie alérgico alérgica erupción anafilaxia висип анафілаксія طفح")
-	// blanks are what a registration's list of allergies has where nobody has asked.
-	blanks = []string{"", "-", "false", "unknown", "n/a", "nk"}
 )
 
 func folded(phrases ...string) []string {
@@ -44,10 +48,6 @@ func folded(phrases ...string) []string {
 		phrases[i] = strings.ReplaceAll(words.Fold(written), ".", "")
 	}
 	return phrases
-}
-
-func isAmong(phrases []string, written string) bool {
-	return slices.Contains(phrases, folded(written)[0])
 }
 
 var betweenAllergies = strings.NewReplacer(";", ",", "،", ",", "؛", ",", "，", ",", "\n", ",", " and ", ",", " & ", ",", " et ", ",", " y ", ",")
@@ -117,41 +117,42 @@ func (t *Table) canCheck(substance string, drug *name) bool {
 
 // ReadAllergy reads an allergy's record. One whose substance is not found is still shown, as a prompt to look.
 func ReadAllergy(r *record.Record) Allergy {
-	return Allergy{
+	a := Allergy{
 		ID:        r.ID,
-		Substance: cmp.Or(substanceOf(r), "unspecified (see the chart)"),
-		Reaction:  r.Field("reaction", "reaction.0.manifestation.0"),
-		Severity:  r.Field("severity", "criticality"),
+		Substance: cmp.Or(r.Field("substance", "code", "text", "note"), "unspecified (see the chart)"),
+		Reaction:  r.Field("reaction"),
+		Severity:  r.Field("severity"),
 	}
-}
-
-// substanceOf adds the substance of each FHIR reaction, since an allergy's own code may be as general as "Drug allergy".
-func substanceOf(r *record.Record) string {
-	all := r.Field(substanceFields...)
-	for _, concept := range record.Tail(r.Get("reaction.#.substance").Array(), record.LeastReach) {
-		if named := cmp.Or(record.Text(concept), concept.Get("coding.#(display).display").Str); !strings.Contains(words.Fold(all), words.Fold(named)) {
-			all = words.Joined(", ", all, named)
-		}
+	note := r.Field("note")
+	a.described = note != "" && note != a.Substance && replyIn(a.Substance) == saysNotKnown
+	if r.Field("category") == NoDrug {
+		a.Category = NoDrug
 	}
-	return all
+	return a
 }
 
 // IsDenial reports whether the record says that there is no allergy, as NKDA does. One that gives a reaction does not.
-func (a Allergy) IsDenial() bool { return a.Reaction == "" && isAmong(denials, a.Substance) }
+func (a Allergy) IsDenial() bool { return a.Reaction == "" && replyIn(a.Substance) == saysNone }
 
-// Statements gives what an allergy's record, or a registration, says of allergies. Denials are among them.
+// IsUnasked reports whether the record says only that the patient's allergies are not known. One that gives a reaction,
+// a severity or a note may be of an allergy to something unknown.
+func (a Allergy) IsUnasked() bool {
+	return a.Reaction+a.Severity == "" && !a.described && replyIn(a.Substance) == saysNotKnown
+}
+
+// Statements gives what an allergy's record, or a registration, says of allergies. Denials are among them, and "not known" is not.
 func Statements(r *record.Record) (found []Allergy) {
 	if r.Kind == record.KindAllergy && !isWithdrawn(r) {
-		return []Allergy{ReadAllergy(r)}
+		found = []Allergy{ReadAllergy(r)}
 	}
 	if r.Kind == record.KindRegister {
 		for _, item := range append(r.Get("allergies").Array(), r.Get("allergy").Array()...) {
-			if substance := cmp.Or(record.Text(item), record.Text(item.Get("substance")), record.AsWritten(item)); !isAmong(blanks, substance) {
+			if substance := cmp.Or(record.Text(item), record.Text(item.Get("substance")), record.AsWritten(item)); substance != "false" {
 				found = append(found, Allergy{ID: r.ID, Substance: substance})
 			}
 		}
 	}
-	return found
+	return slices.DeleteFunc(found, Allergy.IsUnasked)
 }
 
 // Allergies gives the allergies that some records state.
@@ -165,16 +166,7 @@ func Allergies(records ...*record.Record) []Allergy {
 
 // AllergyStatus gives the codes of a FHIR AllergyIntolerance's two statuses. Any other record has none.
 func AllergyStatus(r *record.Record) (clinical, verification string) {
-	code := func(field string, known ...string) string {
-		for _, coding := range r.Get(field + ".coding").Array() {
-			if slices.Contains(known, coding.Get("code").Str) {
-				return coding.Get("code").Str
-			}
-		}
-		return strings.ToLower(record.ConceptText(r.Get(field)))
-	}
-	return code("clinicalStatus", "active", "inactive", "resolved"),
-		code("verificationStatus", "unconfirmed", "confirmed", "refuted", "entered-in-error")
+	return strings.ToLower(r.Field("clinicalStatus")), strings.ToLower(r.Field("verificationStatus"))
 }
 
 // isWithdrawn reports whether an allergy's status says that the patient is not at risk. One that is not understood does not.
@@ -187,18 +179,39 @@ func isWithdrawn(r *record.Record) bool {
 func DescribeAllergy(r *record.Record) phrase.Phrase {
 	a := ReadAllergy(r)
 	title := phrase.Say("allergy.title")
-	if isWithdrawn(r) {
+	switch {
+	case isWithdrawn(r):
 		title = phrase.Say("allergy.withdrawn")
-	} else if a.IsDenial() {
+	case a.IsDenial():
 		return phrase.Say("allergy.none")
+	case a.IsUnasked():
+		return phrase.Label("allergy.notKnown", phrase.Term("class", a.Substance))
 	}
 	clinical, verification := AllergyStatus(r)
 	details := phrase.Join(phrase.Comma, a.Reaction, phrase.Term("severity", a.Severity), strings.TrimPrefix(verification, "confirmed"), strings.TrimPrefix(clinical, "active"))
-	return phrase.Join(" ", title, a.Substance, phrase.Bracketed(details))
+	return phrase.Join(" ", title, a.inWords(), phrase.Bracketed(details))
 }
 
-// harms reports whether a drug may harm someone who is allergic to a substance. If that is by class, it names the class.
+// inWords gives the substance in the reader's language, if it was picked from a list.
+func (a Allergy) inWords() phrase.Phrase { return phrase.Term("class", a.Substance) }
+
+// harms reports whether a drug may harm someone who is allergic to a substance, as either is spelt or may have been
+// meant. If that is by class, it names the class.
 func harms(drug, substance *name) (class string, found bool) {
+	for _, d := range []*name{drug, drug.meant} {
+		for _, s := range []*name{substance, substance.meant} {
+			if d == nil || s == nil {
+				continue
+			}
+			if class, found = harmsAsSpelt(d, s); found {
+				return class, true
+			}
+		}
+	}
+	return "", false
+}
+
+func harmsAsSpelt(drug, substance *name) (class string, found bool) {
 	if substance.key != "na" && drug.resembles(substance) { // NA is "not applicable", and not the sodium of "diclofenac Na"
 		return "", true
 	}

@@ -39,7 +39,7 @@ func singular(unit string) string {
 }
 
 func parseAmount(written string) amount {
-	value, unit, ok := words.Amount(written)
+	value, unit, ok := words.Amount(joinThousands(written))
 	if !ok || unit == "" {
 		return amount{}
 	}
@@ -48,6 +48,37 @@ func parseAmount(written string) amount {
 	}
 	return amount{value, singular(unit)}
 }
+
+// joinThousands closes up a number such as that of "50 000 units". It leaves "2 500 mg", which may be two tablets.
+func joinThousands(written string) string {
+	all := strings.Fields(words.PlainDigits(written))
+	if len(all) < 2 || len(all[0]) > 3 || !words.Only(all[0], words.Digits) {
+		return written
+	}
+	end := 1
+	for end < len(all) && len(all[end])-len(strings.TrimLeft(all[end], words.Digits)) == 3 {
+		end++
+	}
+	joined := strings.Join(append([]string{strings.Join(all[:end], "")}, all[end:]...), " ")
+	if _, unit, _ := words.Amount(joined); end > 1 && (all[1][0] == '0' || units[singular(unit)].unit == "units") {
+		return joined
+	}
+	return written
+}
+
+// product reads "2 x 500 mg". It reads "2 500 mg" likewise, which is the least that it can mean.
+func product(written string) amount {
+	count, each, _ := strings.Cut(strings.TrimSpace(timesMarks.Replace(written)), " ")
+	n, err := words.ParseNumber(count)
+	if err != nil {
+		return amount{}
+	}
+	all := parseAmount(strings.TrimSpace(each))
+	all.value *= n
+	return all
+}
+
+var timesMarks = strings.NewReplacer("x", " ", "×", " ", "*", " ")
 
 // hasAmount reports whether some text has a number with a unit in it.
 func hasAmount(text string) bool {
@@ -62,7 +93,26 @@ func isUnit(word string) bool {
 // isRate reports whether an amount is one for each hour or minute, such as "100 ml/h".
 func isRate(written string) bool {
 	i := strings.LastIndexByte(written, '/')
-	return i > 0 && slices.Contains([]string{"h", "hr", "hour", "min", "minute", "heure", "hora", "ساعة", "دقيقة", "год", "хв"}, singular(strings.TrimSpace(written[i+1:])))
+	return i > 0 && slices.Contains(slices.Concat(wordsForAnHour, wordsForAMinute), singular(strings.TrimSpace(written[i+1:])))
+}
+
+var (
+	wordsForAnHour  = []string{"h", "hr", "hour", "heure", "hora", "ساعة", "год"}
+	wordsForAMinute = []string{"min", "minute", "دقيقة", "хв"}
+)
+
+// mostOf gives the most that a dose allows: the top of a range, and for one by weight the amount at so many kg.
+func mostOf(written string, kg float64) amount {
+	if _, high, isRange := strings.Cut(rangeMarks.Replace(written), "-"); isRange {
+		written = strings.TrimSpace(high)
+	}
+	each, byWeight := strings.CutSuffix(spacedSlash.Replace(written), "/kg")
+	if !byWeight || kg <= 0 {
+		return parseAmount(written)
+	}
+	most := parseAmount(each)
+	most.value *= kg
+	return most
 }
 
 var rangeMarks = strings.NewReplacer("–", "-", " to ", "-", " à ", "-", " a ", "-")

@@ -24,16 +24,20 @@ type Brief struct {
 
 // A Due is the next dose of one order.
 type Due struct {
-	Drug    string `json:"drug"`
-	At      int64  `json:"at"`
-	Until   int64  `json:"until,omitempty"`   // the order's end, after which the dose is missed and no longer wanted
-	Allergy string `json:"allergy,omitempty"` // as in Order
-	Why     string `json:"why,omitempty"`     // as Order.UnknownWhy
+	Drug    string   `json:"drug"`
+	At      int64    `json:"at"`
+	Until   int64    `json:"until,omitempty"`   // the order's end, after which the dose is missed and no longer wanted
+	Allergy string   `json:"allergy,omitempty"` // as in Order
+	Why     string   `json:"why,omitempty"`     // as Order.UnknownWhy
+	Ask     []string `json:"ask,omitempty"`     // as in Order
 
 	// After is when the order was made, or last had a dose. It is not stored, and without it a dose is only doubted more.
 	After int64 `json:"-"`
 	// Unstamped is the date of that record, if it has no stamp.
 	Unstamped int64 `json:"-" cbor:"unstamped,omitempty"`
+	// Order and Slot name the dose, as the record that gives it would. They are not stored, and TakeDose then takes nothing.
+	Order event.ID `json:"-"`
+	Slot  int      `json:"-"`
 }
 
 // An UnfiledDose is a dose that staff must file before it is known what is due, with the orders to choose from.
@@ -80,8 +84,9 @@ func (l *List) Brief() Brief {
 func (b Brief) WithOrders(orders []Order) Brief {
 	b.Due, b.DueUnknown, b.Running = nil, nil, nil
 	for _, o := range orders {
-		due := Due{Drug: o.Drug, At: cmp.Or(o.DueAt, o.ExpectedAt, o.StartsAt), Until: o.EndsAt, Allergy: o.Allergy, Why: o.UnknownWhy}
+		due := Due{Drug: o.Drug, At: cmp.Or(o.DueAt, o.ExpectedAt, o.StartsAt), Until: o.EndsAt, Allergy: o.Allergy, Why: o.UnknownWhy, Ask: o.Ask}
 		due.After, due.Unstamped = o.lastCare(), o.unstamped
+		due.Order, due.Slot = o.ID, o.Due
 		switch {
 		case o.DueState == DueYes:
 			b.Due = append(b.Due, due)
@@ -113,10 +118,8 @@ func (b Brief) Doubted(d record.Doubt) Brief {
 	b.DueUnknown = slices.Clone(b.DueUnknown)
 	var plain []Due
 	for _, due := range b.Due {
-		due.Why = whyAllUnknown(d)
-		if couldBeGivenIn(d.Silences, due.After, due.At) {
-			due.Why = cmp.Or(due.Why, WhyUnheard)
-		}
+		why, hiding := unseenDose(d, due.After, due.At)
+		due.Why, due.Ask = why, whomToAsk(hiding)
 		if record.InFuture(due.Unstamped, d.Now) {
 			due.Why, due.At = cmp.Or(due.Why, WhyClock), min(due.At, d.Now)
 		}

@@ -74,7 +74,7 @@ func (c contents) identified() bool {
 }
 
 // diluents are the keys of the fluids that other drugs are given in.
-var diluents = []string{spellingKey("sodium chloride"), spellingKey("glucose"), spellingKey("Ringer's lactate")}
+var diluents = []string{spellingKey("sodium chloride"), spellingKey("glucose"), spellingKey("Ringer's lactate"), spellingKey("water for injection")}
 
 // measured gives the drugs that an amount under this name can be of. It is not of the fluid that a drug is given in, nor of
 // the adrenaline that is added to a local anaesthetic.

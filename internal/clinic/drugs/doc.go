@@ -7,5 +7,5 @@
 //  2. An order is called due only if no record that may be missing, and no unfiled dose, could be that dose.
 //  3. Nothing is guessed. A dose that fits several orders, or an order whose timing cannot be read, is put before staff.
 //  4. An open order that matches an allergy is a hazard, whoever had seen what.
-//  5. No dose limit is built in. Every limit comes from an order, or from the site's table.
+//  5. Only an order or the site's table sets a maximum. The formulary's amounts only have a form ask about a likely slip.
 package drugs

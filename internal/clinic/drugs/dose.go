@@ -33,7 +33,7 @@ type Dose struct {
 	At      int64      `json:"at"`
 }
 
-// ReadDose reads a dose's record, in Lifeboat's fields or as a FHIR MedicationAdministration.
+// ReadDose reads a dose's record.
 func ReadDose(r *record.Record) Dose {
 	d := Dose{ID: r.ID, Order: OrderOf(r), Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r), Given: Given(r)}
 	d.At = At(r)

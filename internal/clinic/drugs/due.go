@@ -32,18 +32,20 @@ func (l *List) schedule(o *order) {
 	if len(ofDrug) > 0 {
 		o.LastDose = ofDrug[len(ofDrug)-1].At
 	}
+	o.noteWantedFrom()
 	var next int64
 	switch o.Shape {
 	case Once, Infusion:
 		if len(o.doses) == 0 {
-			next = o.StartsAt
+			next = o.wantedFrom
 		}
 	case Scheduled:
 		next = o.nextOfCourse(ofDrug)
 	case AsNeeded:
-		if len(counted) > 0 && o.MinEveryH > 0 {
+		if len(counted) > 0 && o.MinEveryH > 0 && !o.confirmedAfter(counted[len(counted)-1].record) {
 			o.NotBefore = counted[len(counted)-1].At + o.interval()
 		}
+		o.NotBefore = max(o.NotBefore, o.confirmedNext())
 	}
 	if o.EndsAt != 0 && next >= o.EndsAt {
 		o.Completed = true
@@ -84,12 +86,15 @@ func (o *order) take(d *dose) {
 
 // nextOfCourse gives the time of a scheduled order's next dose, which is one interval after the last that counts.
 func (o *order) nextOfCourse(ofDrug []*dose) int64 {
-	next := o.StartsAt
-	if o.ownDose != 0 {
-		next = max(next, o.ownDose+o.interval())
+	next := o.wantedFrom
+	for _, d := range slices.Backward(o.doses) {
+		if d.Given && !o.confirmedAfter(d.record) {
+			next = max(next, d.At+o.interval())
+			break
+		}
 	}
 	for _, d := range slices.Backward(record.Tail(ofDrug, record.LeastReach)) {
-		if o.waitsAfter(d) {
+		if o.waitsAfter(d) && !o.confirmedAfter(d.record) {
 			next = max(next, d.At+o.interval())
 			break
 		}
@@ -97,7 +102,7 @@ func (o *order) nextOfCourse(ofDrug []*dose) int64 {
 	for _, d := range o.doses {
 		// A dose that is withheld beforehand counts only once it is the next, since those before it are still wanted.
 		beforehand := d.At > d.record.Written()+record.AtTheTime.Milliseconds() // however late it was stamped
-		if !d.Given && (!beforehand || d.At <= next+o.interval()/2) {
+		if !d.Given && !o.confirmedAfter(d.record) && (!beforehand || d.At <= next+o.interval()/2) {
 			next = max(next, d.At+o.interval())
 		}
 	}

@@ -3,6 +3,7 @@ package drugs
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 )
 
@@ -20,14 +21,14 @@ func withReportedChanges(doses []*dose) []*dose {
 		}
 		status, earlier := r.Field("status"), reports[r.Field("id")]
 		reports[r.Field("id")] = d
-		end, ended := r.Moment("effectivePeriod.end")
+		end, ended := r.Moment(fhir.Ended)
 		resent := earlier != nil && earlier.At == d.At
 		was := ""
 		if resent || earlier != nil && r.Field("id") != "" {
 			was = earlier.record.Field("status")
 		}
 		change := *d
-		if resent || r.Get("effectivePeriod").Exists() {
+		if resent || r.Field(fhir.Began, fhir.Ended) != "" {
 			change.At = max(d.At, r.Written())
 		}
 		switch {

@@ -77,7 +77,14 @@ func (d *dose) drugKeys() []string {
 func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*order) {
 	d.order = l.byID[d.Order]
 	d.name = l.table.drug(d.asOrdered().Drug)
-	if d.named || d.name.key == "" {
+	if d.named {
+		return nil
+	}
+	if o := l.requested(d); o != nil {
+		d.order, d.Order, d.name, d.named = o, o.ID, o.name, true
+		return nil
+	}
+	if d.name.key == "" {
 		return nil
 	}
 	if o := l.continuing(d); o != nil {
@@ -142,7 +149,7 @@ func (l *List) fitOf(d *dose, o *order) fit {
 	if ended || tooEarly && !l.clocksMayMislead(d.record, o.record) {
 		return noFit
 	}
-	route := compareRoutes(d.Route, o.Route)
+	route := l.routes.between(d.Route, o.Route, compareRoutes)
 	outsidePeriod := o.StartsAt > d.At+max(o.interval()/2, onTime) || o.EndsAt != 0 && o.EndsAt <= d.At
 	otherManner := d.Rate != "" && o.Rate == "" || d.Rate == "" && o.Shape == Infusion // one is a bolus, and the other is not
 	switch {
@@ -150,7 +157,7 @@ func (l *List) fitOf(d *dose, o *order) fit {
 		return noFit
 	case route == mayAgree || tooEarly || outsidePeriod || d.name.key != o.drugKey || otherManner:
 		return nearFit
-	case compareAmounts(d.Dose.Dose, o.Dose) == agree:
+	case l.amounts.between(d.Dose.Dose, o.Dose, compareAmounts) == agree:
 		return exactFit
 	case o.Shape == Once:
 		return nearFit

@@ -46,13 +46,17 @@ func (l *List) markAllergies() {
 }
 
 // raiseHazards raises each open order that matches an allergy, and the last dose of each drug that does. A dose's hazard
-// goes by its order, so that one decision covers the order and all the doses of its course.
+// goes by its order, so that one decision covers the order and all the doses of its course. The reason that a form
+// was given for going on with the order is such a decision.
 func (l *List) raiseHazards(in *record.Inbox) {
 	raised := map[[2]*record.Record]bool{}
 	raise := func(a allergy, r *record.Record, headline phrase.Phrase) {
 		if pair := [2]*record.Record{a.record, r}; !raised[pair] {
 			raised[pair] = true
-			in.RaiseHazard(record.AlertAllergy, headline, pair[:], l.chart.Describe)
+			alert := in.RaiseHazard(record.AlertAllergy, headline, pair[:], l.chart.Describe)
+			if answer, given := l.byID[r.ID].answers().To(a.danger()); given && alert.Decision == nil {
+				alert.Decision, alert.Acknowledged = answer.Decision(), true
+			}
 		}
 	}
 	for _, o := range l.orders {

@@ -44,7 +44,7 @@ func TestStoppingAnOrderDoesNotUndoADoseThatWasGivenDespiteAnAllergy(t *testing.
 func TestADenialIsNoAllergy(t *testing.T) {
 	for fields, denies := range map[string]bool{
 		`"substance":"NKDA"`: true, `"substance":"N.K.D.A."`: true, `"code":{"coding":[{"display":"No known allergy"}]}`: true,
-		`"substance":"unknown"`: false, `"substance":"none","reaction":"rash"`: false, `"substance":"NKDA, but latex"`: false,
+		`"substance":"unknown drug"`: false, `"substance":"none","reaction":"rash"`: false, `"substance":"NKDA, but latex"`: false,
 	} {
 		w := newWard(t)
 		w.write("allergy", `{%s}`, fields)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -129,39 +130,64 @@ func (l *List) dosesOf(drug *name) []*dose {
 }
 
 // checkLimits compares one dose, and the total in a day, with some limits. The order may be nil.
-func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(limit) amount) (warnings []phrase.Phrase) {
+func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(limit) amount) (found finding.List) {
 	if len(limits) > 0 && o != nil && o.Shape == Infusion {
-		return []phrase.Phrase{phrase.Say("limit.infusion")}
+		return finding.List{finding.Note(phrase.Say("limit.infusion"))}
 	}
 	for _, l := range limits {
-		given := one
+		given, ordered := one, amount{}
+		if o != nil {
+			ordered = mostOf(o.Dose, kg)
+		}
 		if l.daily {
 			given = inADay(l)
+			if o != nil {
+				ordered = o.inADay(kg)
+			}
 		}
-		warnings = append(warnings, l.check(given, kg))
+		found = append(found, l.check(given, kg).Because(l.cause(kg), answeredFor(given, ordered).String()))
 	}
-	return warnings
+	return found
+}
+
+// answeredFor gives the amount that an answer must have been given for. An answer for all that an order asks covers any less.
+func answeredFor(given, ordered amount) amount {
+	if given.comparableTo(ordered) && !given.exceeds(ordered) {
+		return ordered
+	}
+	return given
+}
+
+// cause stands for the limit in a finding's cause. One by weight is another limit at another weight.
+func (l limit) cause(kg float64) string {
+	most, _ := l.forWeight(kg)
+	return fmt.Sprint(most, " ", l.perKg, " ", l.daily)
+}
+
+// forWeight gives the limit's amount for a patient of so many kg, and words for that.
+func (l limit) forWeight(kg float64) (most amount, named phrase.Phrase) {
+	if !l.perKg {
+		return l.most, l.source
+	}
+	most = amount{l.most.value * kg, l.most.unit}
+	return most, phrase.Say("limit.byWeight", "limit", l.source, "amount", most, "kg", kg)
 }
 
 // check compares an amount with the limit, for a patient of a weight in kg, which is zero if it is not known.
-// It gives a warning if the amount is over the limit or could not be compared with it.
-func (l limit) check(given amount, kg float64) phrase.Phrase {
-	most, named := l.most, l.source
-	if l.perKg {
-		most.value *= kg
-		named = phrase.Say("limit.byWeight", "limit", l.source, "amount", most, "kg", kg)
-	}
-	switch {
+// An amount over the limit is a danger, and one that could not be compared with it is a question.
+func (l limit) check(given amount, kg float64) finding.Finding {
+	switch most, named := l.forWeight(kg); {
 	case l.perKg && kg <= 0:
-		return phrase.Say("limit.noWeight", "limit", l.source)
+		return finding.Question(phrase.Say("limit.noWeight", "limit", l.source))
 	case !given.comparableTo(most):
-		return phrase.Say("limit.notComparable", "unit", most.unit, "limit", l.source)
+		return finding.Question(phrase.Say("limit.notComparable", "unit", most.unit, "limit", l.source))
 	case !given.exceeds(most):
-		return ""
+		return finding.Finding{}
 	case l.daily:
-		return phrase.Say("limit.overDaily", "amount", given, "limit", named)
+		return finding.Danger(phrase.Say("limit.overDaily", "amount", given, "limit", named))
+	default:
+		return finding.Danger(phrase.Say("limit.over", "amount", given, "limit", named))
 	}
-	return phrase.Say("limit.over", "amount", given, "limit", named)
 }
 
 // busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, as a maximum counts it.
@@ -188,29 +214,6 @@ func (l *List) busiestDay(d *dose, daily limit) amount {
 		most = max(most, sum)
 	}
 	return amount{own.value + most, own.unit}
-}
-
-// Coverage says what a form can check of a drug, and what it cannot, so that silence is not taken for safety.
-func (t *Table) Coverage(drug, route string, allergies []Allergy) (notes []phrase.Phrase) {
-	name := t.drug(drug)
-	if !name.identified() {
-		return []phrase.Phrase{phrase.Say("limit.unlisted", "drug", drug)}
-	}
-	for _, l := range t.limitsOf(name, route) {
-		notes = append(notes, phrase.Say("limit.checked", "limit", l.source))
-	}
-	if len(notes) == 0 {
-		notes = append(notes, phrase.Say("limit.none", "drug", phrase.Join(" ", drug, phrase.Term("route", route))))
-	}
-	if len(allergies) > 0 && !t.classed(name) {
-		return append(notes, phrase.Say("warning.unclassed", "drug", drug))
-	}
-	for _, a := range allergies {
-		if !t.canCheck(a.Substance, name) {
-			notes = append(notes, phrase.Say("limit.unlistedAllergy", "substance", a.Substance))
-		}
-	}
-	return notes
 }
 
 // The ways of writing a maximum's "/kg" and "/day".

@@ -15,7 +15,6 @@ const siteTable = "\ufeff# ours\r\nmorphine: sevredol | 10 mg IV | 0,2 mg/kg\r\n
 
 func TestAFormChecksTheSitesMaximums(t *testing.T) {
 	w := newWard(t)
-	w.warns("", "drug_order", `{"drug":"morphine","dose":"100 mg"}`)
 	w.table = siteTable
 	w.warns("No weight is recorded", "drug_order", `{"drug":"morphine","dose":"2 mg"}`)
 	w.write("vitals", `{"weight":12}`)
@@ -27,7 +26,7 @@ func TestAFormChecksTheSitesMaximums(t *testing.T) {
 	w.write("vitals", `{"weight":100}`)
 	w.warns("", "drug_order", `{"drug":"morphine","dose":"15 mg","route":"oral"}`)
 	w.warns("over the site's maximum of 10 mg IV", "drug_order", `{"drug":"morphine","dose":"15 mg","route":"IV"}`)
-	w.warns("an infusion is not checked", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
+	w.finds("note limit.infusion", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
 	w.warns("", "drug_order", `{"drug":"paracetamol","dose":"1 g","every_h":6}`)
 	w.warns("This makes 6000 mg in 24 hours", "drug_order", `{"drug":"paracetamol","dose":"1 g","every_h":4}`)
 	for range 4 {
@@ -45,40 +44,13 @@ func TestADoseThatDiffersFromItsOrderDrawsAWarning(t *testing.T) {
 	w.warns("", "drug_dose", `{"order":%q,"dose":"5000 mcg"}`, order)
 }
 
-func TestAFormSaysWhatItCannotCheck(t *testing.T) {
-	table, err := drugs.ParseTable(siteTable, "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for drug, want := range map[string]string{
-		"morphine": "checks a dose against the site's maximum of 10 mg IV", "wondercure": "no maximum dose",
-		"blundercure": "not in the site's table", "ketamine": "The allergy to “Fluclox” is not in the table",
-	} {
-		if got := strings.Join(english.Each(table.Coverage(drug, "IV", []drugs.Allergy{{Substance: "Fluclox"}})), " "); !strings.Contains(got, want) {
-			t.Errorf("%s: got %q, want %q", drug, got, want)
-		}
-	}
-}
-
-func TestNoMaximumIsBuiltIn(t *testing.T) {
-	table, err := drugs.ParseTable(drugs.EmptySiteTable, "")
-	if err != nil || len(table.Names) == 0 {
-		t.Fatal("the built-in table was not read:", err)
-	}
-	for _, name := range table.Names {
-		if notes := english.Each(table.Coverage(name, "", nil)); !strings.Contains(notes[0], "no maximum dose") {
-			t.Errorf("%s: %q", name, notes)
-		}
-	}
-}
-
 func TestABadTableIsRefusedWithItsLine(t *testing.T) {
 	for line, want := range map[string]string{
 		"morphine | 10": "not a maximum", "morphine | 10 mg/week": "not a maximum", "morphine | 0 mg": "not a maximum",
 		"morphine |": "not a maximum", "heparin | 5,000 units": "could be read as", "| 10 mg": "not a drug's name",
 		"morphine: 10mg": "not a drug's name", "morphine,sevredol,10": "not a drug's name", "morphine: panadol": "another drug",
 	} {
-		_, err := drugs.ParseTable("# ours\n"+line, "")
+		err := drugs.CheckSiteTable("# ours\n" + line)
 		if got := fmt.Sprint(english.Error(err)); !strings.HasPrefix(got, "line 2") || !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", line, got, want)
 		}

@@ -28,19 +28,22 @@ type Chart struct {
 
 // A List is a patient's orders, doses and allergies, with each dose filed under its order.
 type List struct {
-	chart     Chart
-	table     *Table
-	orders    []*order // in the order of their writing
-	doses     []*dose  // in the order of their giving
-	allergies []allergy
-	byID      map[event.ID]*order // struck orders too, since a dose may name one
-	byDrug    map[string][]*order
-	given     map[string][]*dose  // by drug
-	counted   map[string][]*dose  // the same by each substance that they count as, once dosesOf is called
-	matches   map[*name][]allergy // the allergies that each drug matches, once compared
-	misdated  record.History      // see Misdated
-	compared  int
-	overflow  bool // there were too many drugs and allergies to compare them all
+	chart           Chart
+	table           *Table
+	orders          []*order // in the order of their writing
+	doses           []*dose  // in the order of their giving
+	allergies       []allergy
+	byID            map[event.ID]*order // struck orders too, since a dose may name one
+	byDrug          map[string][]*order
+	byRequest       map[string][]*order // by the id that each has in its own system
+	given           map[string][]*dose  // by drug
+	counted         map[string][]*dose  // the same by each substance that they count as, once dosesOf is called
+	matches         map[*name][]allergy // the allergies that each drug matches, once compared
+	contradictions  []contradiction
+	misdated        record.History // see Misdated
+	routes, amounts agreements
+	compared        int
+	overflow        bool // there were too many drugs and allergies to compare them all
 	// acts has each drug's orders and doses in the order of their writing. Overlooked fills in these two when it is first called.
 	acts       map[string]record.History
 	drugOfDose map[*record.Record]string
@@ -63,6 +66,7 @@ type order struct {
 	duplicates  []*order       // the corrected versions that asked for the same
 	stops       record.History // the last that staff wrote for it
 
+	superseded      bool // another version of it stands
 	orderedAnew     bool // it is dated after the one that it restates
 	goesOnElsewhere bool // a newest referral has its course open
 }
@@ -91,8 +95,8 @@ func Fold(c Chart, table *Table) *List {
 	l.readAllergies()
 	l.readOrders()
 	l.replaceVersions()
-	l.endOrders()
 	l.findDuplicates()
+	l.endOrders()
 	l.readDoses()
 	l.readCourses()
 	l.adoptParted()
@@ -101,6 +105,8 @@ func Fold(c Chart, table *Table) *List {
 		l.schedule(o)
 	}
 	l.doubtParted()
+	l.findContradictions()
+	l.doubtUnconfirmed()
 	l.markUnknown()
 	l.markAllergies()
 	return l
@@ -125,7 +131,7 @@ func (l *List) newOrder(r *record.Record) *order {
 	o := &order{record: r}
 	r.Closely(func() { o.Prescription = ReadOrder(r) })
 	o.name = l.table.drug(o.Drug)
-	o.Text, o.Unchecked, o.drugKey = o.Summary(), !o.name.listed, o.name.key
+	o.Text, o.Unchecked, o.drugKey = o.Summary(), !o.name.identified(), o.name.key
 	o.Due, o.DueState = 1, DueNo
 	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))
 	return o
@@ -155,10 +161,8 @@ func (l *List) endOrders() {
 		}
 	}
 	for _, o := range l.orders {
-		if o.restates != nil && !o.orderedAnew {
-			for _, stop := range o.restates.stops {
-				o.takeStop(stop)
-			}
+		for _, stop := range o.stopsOfVersions() {
+			o.takeStop(stop)
 		}
 		if end := l.chart.StayEnd(o.record); end != nil && !o.Stopped {
 			o.Stopped, o.stoppedAt = true, end.CareTime()

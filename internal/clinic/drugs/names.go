@@ -22,6 +22,10 @@ type name struct {
 	contents
 	// counted are the drugs that a dose under this name counts as, towards a maximum or a least interval.
 	counted []string
+	// slips are the listed names that its unknown words may be slips for, and meant is those as one name, or nil.
+	// They serve only to find an allergy and to ask. No dose is counted by them.
+	slips []string
+	meant *name
 }
 
 // fillers are words that do not tell one drug from another. Without them, morphine sulfate is morphine and no sulfa drug.
@@ -61,10 +65,10 @@ func identifyingWords(written string) []string {
 }
 
 // spellingKey is the same for two spellings of one name. Only fillers that follow the name are left out, since
-// potassium chloride is not sodium chloride.
+// potassium chloride is not sodium chloride. Nor is "chlorure de potassium" the same as "chlorure de sodium".
 func spellingKey(written string) string {
 	all := spellings(written)
-	for len(all) > 1 && isFiller(all[len(all)-1]) && !isFiller(all[len(all)-2]) {
+	for len(all) > 1 && isFiller(all[len(all)-1]) && !isFiller(all[len(all)-2]) && all[len(all)-2] != "de" {
 		all = all[:len(all)-1]
 	}
 	return strings.Join(all, " ")
@@ -92,9 +96,20 @@ func (n *name) mayBe(other *name) bool {
 
 // resembles reports whether two names may share a substance. It errs towards yes, so it serves only for warnings.
 func (n *name) resembles(other *name) bool {
+	if n.identified() && other.identified() {
+		mentions := func(a, b *name) bool {
+			return slices.ContainsFunc(b.words, func(word string) bool { return !slices.Contains(commonWords, word) && a.mentions(word) })
+		}
+		same := func(drug string) bool { return slices.Contains(other.drugs, drug) }
+		return mentions(n, other) || mentions(other, n) || slices.ContainsFunc(n.drugs, same)
+	}
 	return slices.ContainsFunc(n.words, other.mentions) || slices.ContainsFunc(other.words, n.mentions) ||
 		n.includes(other.words) || other.includes(n.words)
 }
+
+// commonWords are in the names of several listed drugs that have no substance in common.
+var commonWords = spellings("chloride chlorure cloruro хлорид كلوريد vaccine vaccin vacuna لقاح immunoglobulin immunoglobuline " +
+	"inmunoglobulina immune globulin tetanus antitétanique antitetánica rabies vitamin vitamina")
 
 // Finds reports whether a search finds a drug. Its name must have each word that is asked for, in any usual spelling,
 // alone or inside a longer word. So penicillin finds benzylpenicillin, and paracetamol finds Panadol.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -74,6 +75,8 @@ type Order struct {
 	DosesUnknown bool   `json:"doses_unknown,omitempty"`
 	UnknownWhy   string `json:"unknown_why,omitempty"`
 	ExpectedAt   int64  `json:"expected_at,omitempty"`
+	// Ask names the first few silent phones that may hold such a dose.
+	Ask []string `json:"ask,omitempty"`
 	// NotBefore is when the least interval and the daily maximum of an as-needed order next allow a dose.
 	NotBefore int64 `json:"not_before,omitempty"`
 	// RecentDoses are those of its drug that may still count towards MaxDaily.
@@ -81,15 +84,16 @@ type Order struct {
 	RunningSince int64     `json:"running_since,omitempty"` // when an infusion took its present rate; a lapsed one was running as its stay ended
 	RunningRate  string    `json:"running_rate,omitempty"`
 
-	drugKey   string
-	course    string
-	ownDoubt  bool // it is in doubt for a reason that not every order shares
-	stoppedAt int64
-	lapsedBy  event.ID // the discharge that ended its stay
-	ownDose   int64    // when the last dose under this order was given
-	inherited int64    // the lastCare of the order that it replaced, if any
-	lead      int64    // how far the last of its records is dated after its stamp
-	unstamped int64    // that record's date, if it has no stamp
+	drugKey    string
+	course     string
+	wantedFrom int64 // see WantedFrom
+	ownDoubt   bool  // it is in doubt for a reason that not every order shares
+	stoppedAt  int64
+	lapsedBy   event.ID // the discharge that ended its stay
+	ownDose    int64    // when the last dose under this order was given
+	inherited  int64    // the lastCare of the order that it replaced, if any
+	lead       int64    // how far the last of its records is dated after its stamp
+	unstamped  int64    // that record's date, if it has no stamp
 
 	// These say how far the order can be trusted while older doses are missing.
 	earliest    int64 // the first of its record's times: of care, of writing and of stamping
@@ -121,7 +125,7 @@ func (p *Prescription) sameRegimen(other *Prescription) bool {
 		compareAmounts(p.Dose, other.Dose) == agree && compareAmounts(p.Rate, other.Rate) == agree
 }
 
-// ReadOrder reads an order's record, in Lifeboat's fields or as a FHIR MedicationRequest.
+// ReadOrder reads an order's record.
 func ReadOrder(r *record.Record) Prescription {
 	status := r.Field("status")
 	p := Prescription{
@@ -134,8 +138,9 @@ func ReadOrder(r *record.Record) Prescription {
 	p.EveryH = p.readHours("every_h", r.Get("every_h"))
 	p.MinEveryH = p.readHours("min_every_h", r.Get("min_every_h"))
 	p.readPeriod(r.Get("start"), r.Get("end"), r.Zone)
-	if !r.Get("every_h").Exists() {
-		p.readDosages(r)
+	if unread := r.Field(fhir.Unread); unread != "" {
+		p.UnreadEvery = words.Joined("; ", p.UnreadEvery, unread)
+		p.unreadFields = words.Joined(", ", p.unreadFields, "timing "+unread)
 	}
 	p.settleShape()
 	return p

@@ -118,11 +118,11 @@ func TestNothingIsKnownToBeDueInAnOutageOrARebuild(t *testing.T) {
 	for why, doubt := range map[string]record.Doubt{drugs.WhyOffline: {Offline: true}, drugs.WhyRebuilding: {Rebuilding: true}} {
 		w := newWard(t)
 		at := w.in(0)
-		w.write("drug_order", `{"drug":"morphine","every_h":4}`)
+		order := w.write("drug_order", `{"drug":"morphine","every_h":4}`)
 		before := w.chart()
 		w.doubt = doubt
 		p := w.chart()
-		w.expect(why, p.Brief, drugs.Brief{DueUnknown: []drugs.Due{{Drug: "morphine", At: at, Why: why, After: at}}})
+		w.expect(why, p.Brief, drugs.Brief{DueUnknown: []drugs.Due{{Drug: "morphine", At: at, Why: why, After: at, Order: order, Slot: 1}}})
 		w.expect("a stored row", before.Doubted(doubt), p.Brief)
 		w.expect("stored orders", drugs.Doubted(before.Orders, doubt), p.Orders)
 		w.expect("what was stored", []any{len(before.Due), before.Orders[0].DueState}, []any{1, drugs.DueYes})

@@ -23,7 +23,7 @@ func (l *List) readCourses() {
 		if delays[offer.Course] == nil {
 			delays[offer.Course] = map[string]bool{}
 		}
-		lastSent[offer.Course] = cmp.Or(offer.Last, lastSent[offer.Course])
+		lastSent[offer.Course] = offer.Last // even if it has none: a sender may have taken back its guess
 		maps.Copy(delays[offer.Course], offer.Delays)
 	}
 	goesOn := map[string]bool{}
@@ -140,7 +140,7 @@ func (l *List) Delays(id event.ID) map[*record.Record]bool {
 		return nil
 	}
 	for _, d := range slices.Backward(record.Tail(l.given[o.drugKey], record.LeastReach)) {
-		if delays[d.record] = d.order == o || o.waitsAfter(d); delays[d.record] {
+		if delays[d.record] = d.order == o || o.waitsAfter(d) && !o.confirmedAfter(d.record); delays[d.record] {
 			break
 		}
 	}
@@ -171,7 +171,7 @@ func (l *List) doubtReferred() {
 		settles := func(d *dose) bool { return d.At > made || d.record.Origin() == "" && d.record.GoesBy(cover) }
 		for _, o := range record.Tail(l.byDrug[l.table.drug(DrugOf(offer.Order)).key], record.LeastReach) {
 			retyped := !o.continues() && o.Shape == offer.Order.Field("shape") && o.Time < made+max(o.interval(), day)
-			if o.Open() && (o.course == offer.Course || retyped) && !slices.ContainsFunc(record.Tail(o.doses, 1), settles) {
+			if o.Open() && (o.course == offer.Course || retyped) && !o.confirmedAfter(cover) && !slices.ContainsFunc(record.Tail(o.doses, 1), settles) {
 				o.doubt(WhyReferred)
 			}
 		}

@@ -1,15 +1,12 @@
 package drugs
 
-import "strings"
+import (
+	"strings"
 
-// routeCodes gives the code of a route, by each word for it and by its SNOMED CT code.
-var routeCodes = map[string]string{
-	"iv": "IV", "intravenous": "IV", "47625008": "IV", "im": "IM", "intramuscular": "IM", "78421000": "IM",
-	"oral": "oral", "po": "oral", "mouth": "oral", "26643006": "oral", "ng": "NG", "nasogastric": "NG",
-	"sc": "SC", "sq": "SC", "subcut": "SC", "subcutaneous": "SC", "io": "IO", "intraosseous": "IO",
-	"pr": "PR", "rectal": "PR", "sl": "SL", "sublingual": "SL", "inhaled": "inhaled", "inhalation": "inhaled",
-	"nasal": "nasal", "intranasal": "nasal", "topical": "topical", "eye": "eye", "ear": "ear",
-}
+	"lifeboat/internal/clinic/words"
+)
+
+var routeCodes = words.Routes
 
 var plainRoute = strings.NewReplacer(".", "", "per os", "po")
 

@@ -21,8 +21,6 @@ var (
 	// EmptySiteTable is the table of drugs of a site that has not set its own. It only explains the format.
 	//go:embed site.txt
 	EmptySiteTable string
-	//go:embed names.txt
-	builtInNames string
 )
 
 // A Table is what a site knows of drugs: their names, their classes and their maximum doses. It is safe for concurrent use.
@@ -41,6 +39,13 @@ type Table struct {
 	otherNames []otherName
 	classes    []class
 
+	ceilings    map[string][]ceiling // the formulary's, by drug
+	intervals   map[string]float64   // the formulary's shortest, in hours, by drug
+	listedWords []listedWord
+	siteDrugs   []string // the titles of the site's rows
+	// clash is the first name that the table gave to a second drug. The later drug has it.
+	clash error
+
 	mu   sync.Mutex
 	read map[string]*name // remembered, since a site writes few names very many times
 }
@@ -51,29 +56,45 @@ type class struct {
 	members [][]string // the words of each name, the title among them
 }
 
-var lastTable atomic.Pointer[Table]
+// The built-in table is remembered apart, or a process that has one site with it and one without would parse for every fold.
+var builtInTable, lastTable atomic.Pointer[Table]
 
-// ParseTable reads a site's drugs, which add to the built-in names, and its classes, which replace the built-in ones
+// CheckSiteTable says what is wrong with a table of drugs that a site is about to set. It is stricter than ParseTable,
+// which must read a table that was set before the formulary had one of its names.
+func CheckSiteTable(drugs string) error {
+	t, err := ParseTable(drugs, "")
+	if err != nil {
+		return err
+	}
+	return t.clash
+}
+
+// ParseTable reads a site's drugs, which add to the formulary, and its classes, which replace the built-in ones
 // unless they are empty. It remembers its last result, so every fold can call it.
 func ParseTable(drugs, classes string) (*Table, error) {
 	source := [2]string{drugs, classes}
-	if t := lastTable.Load(); t != nil && t.source == source {
+	last := &lastTable
+	if source == [2]string{} {
+		last = &builtInTable
+	}
+	if t := last.Load(); t != nil && t.source == source {
 		return t, nil
 	}
 	t := &Table{
 		source: source, generics: map[string]string{}, listings: map[string][]listing{}, newWords: map[string][]string{},
 		variants: map[string][]string{}, rows: map[string]contents{}, limits: map[string][]limit{}, read: map[string]*name{},
+		ceilings: map[string][]ceiling{}, intervals: map[string]float64{},
 	}
-	err := eachLine(builtInNames, t.addDrug)
+	err := t.eachLine(formulary, t.addFormularyDrug)
 	clear(t.newWords) // each built-in drug is its own, and is known to the classes
 	clear(t.variants)
 	clear(t.rows)
-	err = cmp.Or(err, eachLine(drugs, t.addDrug), eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
+	err = cmp.Or(err, t.eachLine(drugs, t.addSiteDrug), t.eachLine(cmp.Or(classes, DefaultClasses), t.addClass))
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(t.Names)
-	lastTable.Store(t)
+	last.Store(t)
 	return t, nil
 }
 
@@ -81,10 +102,17 @@ func ParseTable(drugs, classes string) (*Table, error) {
 func (t *Table) HasClasses() bool { return len(t.classes) > 0 }
 
 // eachLine reads the lines that are neither blank nor comments.
-func eachLine(text string, read func(line string) error) error {
+func (t *Table) eachLine(text string, read func(line string) error) error {
 	for number, line := range words.TableLines(text) {
-		if err := read(line); err != nil && !words.MayBeUnchecked(text) { // or no chart would open
+		onLine := func(err error) error {
 			return phrase.Error("table.line", "number", number, "problem", phrase.OfError(err))
+		}
+		hadClash := t.clash != nil
+		if err := read(line); err != nil && !words.MayBeUnchecked(text) { // or no chart would open
+			return onLine(err)
+		}
+		if t.clash != nil && !hadClash {
+			t.clash = onLine(t.clash)
 		}
 	}
 	return nil
@@ -113,12 +141,12 @@ func (t *Table) addDrug(line string) error {
 		case qualified && written == title:
 			t.Names = append(t.Names, written) // "morphine IV" is not another name for all morphine
 		case known == "":
-			spelt := strings.Fields(spellingKey(written))
-			t.listings[spelt[0]] = append(t.listings[spelt[0]], listing{spelt, key})
-			t.generics[spellingKey(written)] = key
+			t.list(written, key)
 			t.Names = append(t.Names, written)
+			t.addListedWord(written)
 		case known != key:
-			return fmt.Errorf("“%s” is already the name of another drug", written)
+			t.clash = cmp.Or(t.clash, fmt.Errorf("“%s” is already the name of another drug", written))
+			t.list(written, key)
 		}
 	}
 	for _, written := range others {
@@ -136,6 +164,29 @@ func (t *Table) addDrug(line string) error {
 	}
 	return nil
 }
+
+// list makes a name one drug's, and no other's.
+func (t *Table) list(written, key string) {
+	spelt := strings.Fields(spellingKey(written))
+	others := slices.DeleteFunc(t.listings[spelt[0]], func(l listing) bool { return slices.Equal(l.words, spelt) })
+	t.listings[spelt[0]] = append(others, listing{spelt, key})
+	t.generics[spellingKey(written)] = key
+}
+
+func (t *Table) addSiteDrug(line string) error {
+	head, _, _ := strings.Cut(line, "|")
+	title, _ := titleAndList(head)
+	t.siteDrugs = append(t.siteDrugs, title)
+	return t.addDrug(line)
+}
+
+// Unclassed gives the site's own drugs that are in no class, so that an allergy to another drug cannot be checked against them.
+func (t *Table) Unclassed() []string {
+	return slices.DeleteFunc(slices.Clone(t.siteDrugs), func(title string) bool { return t.classed(t.drug(title)) })
+}
+
+// HasMaximums reports whether the site has set any maximum dose.
+func (t *Table) HasMaximums() bool { return len(t.limits) > 0 }
 
 // keyOfRow gives the drug that a row is for. It is a listed one if the row only qualifies that, as "Ketamine inj." and
 // "epinephrine (adrenaline)" do. Otherwise it is a new drug.
@@ -167,11 +218,13 @@ func (t *Table) addClass(line string) error {
 		return fmt.Errorf("“%s” is not a class, a colon and its drugs, such as “opioids: morphine, fentanyl”", line)
 	}
 	added := class{title: title}
+	t.addListedWord(title)
+	t.addListedWord(strings.TrimSuffix(title, "s"))
 	for _, member := range append(members, title) {
 		if i := slices.IndexFunc(t.classes, func(c class) bool { return spellingKey(c.title) == spellingKey(member) }); i >= 0 {
 			added.members = append(added.members, t.classes[i].members...)
-		} else { // in the singular, since "macrolides" must match "macrolide"
-			added.members = append(added.members, identifyingWords(strings.TrimSuffix(strings.ToLower(member), "s")))
+		} else { // in the singular too, since "macrolides" must match "macrolide"
+			added.members = append(added.members, identifyingWords(member), identifyingWords(strings.TrimSuffix(strings.ToLower(member), "s")))
 		}
 	}
 	slices.SortFunc(added.members, slices.Compare)
@@ -188,10 +241,25 @@ func (t *Table) name(written string) *name {
 	if n := t.read[written]; n != nil {
 		return n
 	}
+	n := t.lookUp(written)
+	if n.slips = t.slipsIn(n); len(n.slips) > 0 {
+		n.meant = t.lookUp(strings.Join(n.slips, " "))
+	}
+	if len(t.read) == mostRemembered {
+		clear(t.read)
+	}
+	if len(written) <= longestRemembered {
+		t.read[n.written] = n
+	}
+	return n
+}
+
+// lookUp takes a name as it is spelt.
+func (t *Table) lookUp(written string) *name {
 	key := spellingKey(written)
 	n := &name{
 		written: strings.Clone(written), key: cmp.Or(t.generics[key], key), listed: t.generics[key] != "",
-		words: identifyingWords(written), contents: t.contentsOf(written),
+		words: meantWords(written), contents: t.contentsOf(written),
 	}
 	for _, drug := range n.measured() {
 		n.counted = append(append(n.counted, drug), t.rows[drug].measured()...)
@@ -214,12 +282,6 @@ func (t *Table) name(written string) *name {
 		}
 	}
 	n.classes = slices.Compact(n.classes)
-	if len(t.read) == mostRemembered {
-		clear(t.read)
-	}
-	if len(written) <= longestRemembered {
-		t.read[n.written] = n
-	}
 	return n
 }
 

@@ -11,23 +11,50 @@ import (
 
 // The reasons why it is not known whether a dose is due.
 const (
-	WhyTiming     = "timing"     // the order's timing could not be read
-	WhyUnfiled    = "unfiled"    // the order, or a dose that may be its own, is under To sort
-	WhyParted     = "parted"     // its latest dose is on another patient's chart
-	WhyClock      = "clock"      // a wrong clock dated the order, or a dose that may be its last
-	WhyLost       = "lost"       // a record that is missing may be its dose
-	WhyRebuilding = "rebuilding" // the server is still gathering records
-	WhyOffline    = "offline"    // there is no server to tell of colleagues' doses
-	WhyReferred   = "referred"   // the site that referred the patient could not tell
-	WhyUnheard    = "unheard"    // a phone that fell silent in use, or in an outage, may hold the dose
+	WhyTiming      = "timing"      // the order's timing could not be read
+	WhyUnfiled     = "unfiled"     // the order, or a dose that may be its own, is under To sort
+	WhyParted      = "parted"      // its latest dose is on another patient's chart
+	WhyUnconfirmed = "unconfirmed" // staff who continued a referred order could not tell when its next dose is
+	WhyResent      = "resent"      // staff corrected its latest dose, and another system has sent that again
+	WhyClock       = "clock"       // a wrong clock dated the order, or a dose that may be its last
+	WhyLost        = "lost"        // a record that is missing may be its dose
+	WhyRebuilding  = "rebuilding"  // the server is still gathering records
+	WhyOffline     = "offline"     // there is no server to tell of colleagues' doses
+	WhyReferred    = "referred"    // the site that referred the patient could not tell
+	WhyUnheard     = "unheard"     // a silent phone may hold the dose
 )
 
 // mostEarly is how long before it is due a dose is taken to have possibly been given, in milliseconds.
 const mostEarly = 2 * hour
 
-// couldBeGivenIn reports whether a silent phone could have given a dose that follows one time, and is due at another.
-func couldBeGivenIn(silences []silence.Silence, after, due int64) bool {
-	return slices.ContainsFunc(silences, func(s silence.Silence) bool { return after <= s.Knew && due-mostEarly <= s.Until })
+// mostAsked is how many phones an order names.
+const mostAsked = 3
+
+// unseenDose is the one rule for whether a reader may lack a dose that follows one time, and is due at another. It gives
+// the reason, or nothing, and the silences that could hide such a dose. The doubt must be narrowed to the patient.
+func unseenDose(d record.Doubt, after, due int64) (why string, hiding []silence.Silence) {
+	for _, s := range d.Silences {
+		if after <= s.Knew && due-mostEarly <= s.Until {
+			why, hiding = WhyUnheard, append(hiding, s)
+		}
+	}
+	switch {
+	case d.Offline:
+		why = WhyOffline
+	case d.Rebuilding && d.Since == 0:
+		why = WhyRebuilding
+	}
+	return why, hiding
+}
+
+// whomToAsk names the first few of some silent phones.
+func whomToAsk(hiding []silence.Silence) (names []string) {
+	for _, s := range hiding {
+		if s.Name != "" && len(names) < mostAsked && !slices.Contains(names, s.Name) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
@@ -58,17 +85,21 @@ func (o *order) noteClock() {
 	}
 }
 
-// MayBeOnUnheardPhone reports whether the order's next dose could have been given on a phone that has not been heard since.
-func (o Order) MayBeOnUnheardPhone(d record.Doubt) bool {
-	return o.Open() && couldBeGivenIn(d.Silences, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+// HiddenBy gives the silences that could hide the order's next dose.
+func (o Order) HiddenBy(d record.Doubt) []silence.Silence {
+	if !o.Open() {
+		return nil
+	}
+	_, hiding := unseenDose(d, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+	return hiding
 }
 
-// MayBeUnordered reports whether a silent phone that knew of a chart could have given a drug under no order. No later dose
-// would end that doubt for every drug, so it ends when a dose from the start of the silence would no longer matter.
-func MayBeUnordered(chart []*record.Record, d record.Doubt) bool {
-	return slices.ContainsFunc(d.Silences, func(s silence.Silence) bool {
+// UnorderedHiddenBy gives the silences of phones that knew of a chart, and could have given a drug under no order. No later
+// dose would end that doubt for every drug, so it ends when a dose from the start of the silence would no longer matter.
+func UnorderedHiddenBy(chart []*record.Record, d record.Doubt) []silence.Silence {
+	return slices.DeleteFunc(slices.Clone(d.Silences), func(s silence.Silence) bool {
 		known := func(r *record.Record) bool { return r.NoLaterThanStamp(r.Written()) <= s.Knew }
-		return d.Now-s.Knew < record.DoseMatters.Milliseconds() && slices.ContainsFunc(chart, known)
+		return d.Now-s.Knew >= record.DoseMatters.Milliseconds() || !slices.ContainsFunc(chart, known)
 	})
 }
 
@@ -110,25 +141,18 @@ func (o *Order) doubt(why string) {
 
 // allowFor doubts an order if the chart's holder may lack its latest dose.
 func (o *Order) allowFor(d record.Doubt) {
-	o.doubt(whyAllUnknown(d))
-	if o.MayBeOnUnheardPhone(d) {
+	why, hiding := unseenDose(d, o.lastCare(), cmp.Or(o.DueAt, o.ExpectedAt))
+	if why != WhyUnheard {
+		o.doubt(why)
+	}
+	if o.Open() && len(hiding) > 0 {
 		o.doubt(WhyUnheard)
+		o.Ask = whomToAsk(hiding)
 	}
 	if record.InFuture(o.unstamped, d.Now) {
 		o.doubt(WhyClock)
 		o.ExpectedAt = min(o.ExpectedAt, d.Now)
 	}
-}
-
-// whyAllUnknown gives the reason why a chart may lack any dose at all, or nothing.
-func whyAllUnknown(d record.Doubt) string {
-	switch {
-	case d.Offline:
-		return WhyOffline
-	case d.Rebuilding && d.Since == 0:
-		return WhyRebuilding
-	}
-	return ""
 }
 
 // Doubted gives a copy of a chart's orders that allows for what its holder may lack. It is for a reader who learns that

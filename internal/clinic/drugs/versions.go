@@ -3,6 +3,7 @@ package drugs
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/phrase"
 )
@@ -11,43 +12,41 @@ import (
 // Two systems may use the same id, so the versions must be of one drug too.
 func (l *List) replaceVersions() {
 	latest, sent := map[[2]string]*order{}, map[[2]string]record.History{}
+	l.byRequest = map[string][]*order{}
 	for _, o := range l.orders {
 		resource := [2]string{o.requestID(), o.drugKey}
 		if resource[0] == "" {
 			continue
 		}
+		l.byRequest[resource[0]] = append(l.byRequest[resource[0]], o)
 		afresh := o.record.EnteredAfresh(sent[resource])
 		sent[resource] = append(sent[resource], o.record)
 		if earlier := latest[resource]; earlier != nil {
 			orderedAnew := !o.record.Untimed() && o.record.At() > earlier.record.At()
 			if o.record.OlderThan(earlier.record) && !orderedAnew && !afresh { // it came late
 				o.Stopped, o.stop, o.stoppedAt = true, earlier.record, earlier.record.Written()
+				o.superseded = true
 				continue
 			}
 			if o.sameRegimen(&earlier.Prescription) && !earlier.Stopped && l.chart.StayEnd(o.record) == l.chart.StayEnd(earlier.record) {
 				o.restates, o.orderedAnew = earlier, orderedAnew
 			}
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
-			o.lastVersion = earlier.record
+			o.lastVersion, earlier.superseded = earlier.record, true
 		}
 		latest[resource] = o
 	}
 }
 
 // requestID is the id that a FHIR order has in its own system. It is empty for any other order.
-func (o *order) requestID() string {
-	if o.record.Field("resourceType") != "MedicationRequest" {
-		return ""
-	}
-	return o.record.Field("id")
-}
+func (o *order) requestID() string { return o.record.ResourceID() }
 
 // findDuplicates ties each corrected version of a FHIR order to the one that its correction left, if they say the same.
-// An infusion that had been stopped is left out, or it would seem to run on.
+// That one takes its doses and its stops. An infusion that its system had stopped is left out, or it would seem to run on.
 func (l *List) findDuplicates() {
 	for _, correction := range l.chart.History.Of(record.KindCorrection) {
 		struck := l.byID[correction.Subject()]
-		if struck == nil || !struck.record.Struck || struck.requestID() == "" || struck.Shape == Infusion && (struck.Stopped || len(struck.stops) > 0) {
+		if struck == nil || !struck.record.Struck || struck.requestID() == "" || struck.Shape == Infusion && struck.Stopped {
 			continue
 		}
 		for _, o := range slices.Backward(record.Tail(l.byDrug[struck.drugKey], record.LeastReach)) {
@@ -61,6 +60,33 @@ func (l *List) findDuplicates() {
 			break
 		}
 	}
+}
+
+// stopsOfVersions gives the stops that staff wrote for other versions that asked for the same. They stopped the order, whichever
+// version they were shown.
+func (o *order) stopsOfVersions() (stops record.History) {
+	if o.restates != nil && !o.orderedAnew {
+		stops = slices.Clone(o.restates.stops)
+	}
+	for _, duplicate := range o.duplicates {
+		stops = append(stops, duplicate.stops...)
+	}
+	return stops
+}
+
+// requested gives the version of a FHIR order that stood when a dose was given, if the dose names it by its own system's id.
+func (l *List) requested(d *dose) (found *order) {
+	id := record.Inherited(d.record, func(r *record.Record) string { return r.Field(fhir.Request) })
+	for _, o := range record.Tail(l.byRequest[id], record.Reach(len(l.doses))) {
+		switch {
+		case d.name.key != "" && d.name.key != o.drugKey:
+		case found != nil && found.drugKey != o.drugKey: // two systems use the id
+			return nil
+		case found == nil || found.Stopped && found.stoppedAt <= d.At && (!o.Stopped || o.stoppedAt > d.At):
+			found = o
+		}
+	}
+	return found
 }
 
 // goesOnFrom gives the earlier version whose doses are an order's own, or nil. A one-off that is ordered anew is wanted again,

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
@@ -69,9 +70,39 @@ func (w *ward) expect(what string, got, want any) {
 // warns checks that a draft draws a warning with some words or, if those are empty, no warning at all.
 func (w *ward) warns(want, kind, body string, args ...any) {
 	w.t.Helper()
-	draft := event.Write{Entities: []event.Entity{clinictest.Entity("P")}, Kind: kind, Body: fmt.Appendf(nil, body, args...)}
-	all, err := w.site().Warnings(draft, w.Now.UnixMilli())
-	if got := strings.Join(english.Each(all), " "); err != nil || !strings.Contains(got, want) || want == "" && got != "" {
-		w.t.Errorf("%s draws %q (%v), want %q", draft.Body, got, err, want)
+	if got := strings.Join(english.Each(w.check(kind, body, args...).Texts()), " "); !strings.Contains(got, want) || want == "" && got != "" {
+		w.t.Errorf("%s draws %q, want %q", fmt.Sprintf(body, args...), got, want)
 	}
+}
+
+func (w *ward) check(kind, body string, args ...any) finding.List {
+	w.t.Helper()
+	draft := event.Write{Entities: []event.Entity{clinictest.Entity("P")}, Kind: kind, Body: fmt.Appendf(nil, body, args...)}
+	found, err := w.site().Check(draft, w.Now.UnixMilli())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return found
+}
+
+// finds checks the level and the code of all that a draft draws, as in "danger warning.allergic, note limit.unchecked".
+func (w *ward) finds(want, kind, body string, args ...any) {
+	w.t.Helper()
+	var got []string
+	for _, f := range w.check(kind, body, args...) {
+		got = append(got, string(f.Level)+" "+f.Code)
+	}
+	w.expect(fmt.Sprintf(body, args...), strings.Join(got, ", "), want)
+}
+
+// answer records a draft as its form would, with one answer to all that it draws.
+func (w *ward) answer(answer, kind, body string, args ...any) event.ID {
+	w.t.Helper()
+	var answers []string
+	for _, f := range w.check(kind, body, args...) {
+		if f.Level != finding.LevelNote {
+			answers = append(answers, fmt.Sprintf(`{"code":%q,"level":%q,"cause":%q,"answer":%q}`, f.Code, f.Level, f.Cause, answer))
+		}
+	}
+	return w.write(kind, `{"by":"Li","answers":[%s],%s`, strings.Join(answers, ","), fmt.Sprintf(body, args...)[1:])
 }

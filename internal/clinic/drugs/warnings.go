@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -15,75 +16,103 @@ import (
 // onTime is how early a dose may be without a warning.
 const onTime = int64(record.OnTime / time.Millisecond)
 
-// Warnings gives the reasons to think again before recording a draft, for a patient of a weight in kg, which is zero if
-// it is not known. They are advice: a record of care is always kept.
-func (l *List) Warnings(draft *record.Record, kg float64) (warnings []phrase.Phrase) {
+// A Patient is what a dose's size is judged by.
+type Patient struct {
+	Kg    float64 // zero if it is not known
+	Child bool
+}
+
+// Check weighs an order, a dose or an allergy that is about to be recorded.
+func (l *List) Check(draft *record.Record, who Patient) finding.List {
 	switch {
 	case draft.Kind == record.KindAllergy:
-		warnings = l.warnOfAllergy(ReadAllergy(draft))
+		return finding.Of(l.checkAllergy(ReadAllergy(draft))...)
 	case draft.Kind == record.KindOrder && !draft.Stops():
-		warnings = l.warnOfOrder(l.newOrder(draft), kg)
+		return finding.Of(l.checkOrder(l.newOrder(draft), who)...)
 	case draft.Kind == record.KindDose && Given(draft):
-		warnings = l.warnOfDose(newDose(draft), kg)
+		return finding.Of(l.checkDose(newDose(draft), who)...)
 	}
-	return phrase.Said(warnings...)
+	return nil
 }
 
-func (l *List) warnOfAllergy(a Allergy) (warnings []phrase.Phrase) {
-	if a.IsDenial() && len(l.allergies) > 0 {
-		return []phrase.Phrase{phrase.Say("warning.allergyStays", "substance", l.allergies[0].Substance)}
+func (l *List) checkOrder(o *order, who Patient) finding.List {
+	found := l.checkDrug(o.Drug, nil)
+	one := mostOf(o.Dose, who.Kg)
+	if one.exceeds(parseAmount(o.MaxDaily)) {
+		found = append(found, finding.Question(phrase.Say("warning.doseOverDaily")))
 	}
-	for _, o := range l.orders {
-		if _, harmful := harms(o.name, l.table.name(a.Substance)); harmful && o.Open() {
-			warnings = append(warnings, phrase.Say("warning.orderForAllergen", "drug", o.Drug))
-		}
+	limits := l.table.limitsOf(o.name, o.Route)
+	found = append(found, checkLimits(limits, o, who.Kg, one, func(limit) amount { return o.inADay(who.Kg) })...)
+	var unusual finding.Finding
+	if needsFormulary(limits, o) {
+		unusual = l.table.unusual(o.name, o.Route, o.amount(o.Dose, o.Rate), o, who)
+		found = append(found, unusual)
 	}
-	return warnings
+	// A dose that is too large makes its day too large, which is not asked about as well.
+	if unusual.Level != finding.LevelQuestion && !slices.ContainsFunc(limits, func(l limit) bool { return l.daily }) {
+		found = append(found, cmp.Or(l.table.unusualDay(o, who.Kg), l.table.tooOften(o)))
+	}
+	if i := slices.IndexFunc(l.orders, func(other *order) bool { return other.Current(o.Time) && other.name.shares(o.name) }); i >= 0 {
+		found = append(found, finding.Question(phrase.Say("warning.alreadyOrdered", "order", l.orders[i].Text)))
+	}
+	return found
 }
 
-func (l *List) warnOfOrder(o *order, kg float64) []phrase.Phrase {
-	warnings := append(l.allergyWarnings(o.Drug), l.unknownDrug(o.Drug))
-	one := parseAmount(o.Dose)
-	daily := one
+// needsFormulary reports whether none of a site's maximums is for what is given at one time. The order may be nil.
+func needsFormulary(limits []limit, o *order) bool {
+	return o != nil && o.Shape == Infusion || !slices.ContainsFunc(limits, func(l limit) bool { return !l.daily })
+}
+
+// amount picks the rate for an infusion, and otherwise the dose. The order may be nil.
+func (o *order) amount(dose, rate string) string {
+	if o != nil && o.Shape == Infusion {
+		return cmp.Or(rate, o.Rate)
+	}
+	return dose
+}
+
+// inADay gives the most that an order asks for in 24 hours.
+func (o *order) inADay(kg float64) amount {
+	daily := mostOf(o.Dose, kg)
 	if o.Shape == Scheduled {
 		daily.value *= math.Ceil(24 / o.EveryH)
 	} else if o.MaxDaily != "" {
 		daily = parseAmount(o.MaxDaily)
 	}
-	if one.exceeds(parseAmount(o.MaxDaily)) {
-		warnings = append(warnings, phrase.Say("warning.doseOverDaily"))
-	}
-	warnings = append(warnings, checkLimits(l.table.limitsOf(o.name, o.Route), o, kg, one, func(limit) amount { return daily })...)
-	if i := slices.IndexFunc(l.orders, func(other *order) bool { return other.Current(o.Time) && other.name.shares(o.name) }); i >= 0 {
-		warnings = append(warnings, phrase.Say("warning.alreadyOrdered", "order", l.orders[i].Text))
-	}
-	return warnings
+	return daily
 }
 
-func (l *List) warnOfDose(d *dose, kg float64) []phrase.Phrase {
+func (l *List) checkDose(d *dose, who Patient) finding.List {
 	candidates := l.findOrder(d, map[*name][]*order{})
-	full := d.asOrdered()
-	warnings := append(l.allergyWarnings(full.Drug), l.notToBeGiven(d), cmp.Or(l.tooSoon(d), l.notBegun(d)))
-	limits := l.table.limitsOf(d.name, full.Route)
-	if o := d.order; o != nil {
-		warnings = append(warnings, cmp.Or(notAsOrdered(full.Dose, o.Dose), notAsOrdered(d.Rate, o.Rate)))
-	} else {
-		warnings = append(warnings, l.unknownDrug(full.Drug))
+	full, o := d.asOrdered(), d.order
+	found := append(l.checkDrug(full.Drug, o), finding.Danger(l.notToBeGiven(d)), cmp.Or(l.beforeConfirmed(d), l.tooSoon(d), finding.Question(l.notBegun(d))))
+	if o != nil {
+		found = append(found, cmp.Or(notAsOrdered(full.Dose, o.Dose, who.Kg), notAsOrdered(d.Rate, o.Rate, who.Kg)))
 	}
-	warnings = append(warnings, l.lastDoseUnknown(d))
+	found = append(found, finding.Question(l.lastDoseUnknown(d)))
+	found = append(found, o.answers().Settle(l.checkAmount(d, who)...)...)
+	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
+		found = append(found, finding.Question(phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text)))
+	}
+	return found
+}
+
+// checkAmount compares a dose with the maximums of the site and of the orders, or else with the formulary.
+func (l *List) checkAmount(d *dose, who Patient) (found finding.List) {
+	full, o := d.asOrdered(), d.order
+	limits := l.table.limitsOf(d.name, full.Route)
+	if needsFormulary(limits, o) {
+		found = append(found, l.table.unusual(d.name, full.Route, o.amount(full.Dose, d.Rate), o, who))
+	}
 	for _, written := range l.dailyMaximums(d) {
 		if most := parseAmount(written); most.unit != "" {
 			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", written)})
 		} else {
-			warnings = append(warnings, phrase.Label("limit.unread", written))
+			found = append(found, finding.Question(phrase.Label("limit.unread", written)).Because(written))
 		}
 	}
 	inADay := func(daily limit) amount { return l.busiestDay(d, daily) }
-	warnings = append(warnings, checkLimits(limits, d.order, kg, parseAmount(full.Dose), inADay)...)
-	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
-		warnings = append(warnings, phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text))
-	}
-	return warnings
+	return append(found, checkLimits(limits, o, who.Kg, mostOf(full.Dose, who.Kg), inADay)...)
 }
 
 // lastDoseUnknown warns if the chart itself leaves in doubt when a drug was last given.
@@ -116,40 +145,23 @@ func (l *List) dailyMaximums(d *dose) (written []string) {
 	return written
 }
 
-func notAsOrdered(given, ordered string) phrase.Phrase {
-	if compareAmounts(given, ordered) == agree || inRange(given, ordered) {
-		return ""
+// notAsOrdered has a danger if more is given than was ordered, and a question about any other difference.
+// An amount that was worked out from a weight is often rounded up, so a tenth more is only asked about.
+func notAsOrdered(given, ordered string, kg float64) finding.Finding {
+	const rounding = 1.1
+	taken, most := mostOf(given, kg), mostOf(ordered, kg)
+	byWeight := most != mostOf(ordered, 0)
+	if compareAmounts(given, ordered) == agree || inRange(given, ordered) || byWeight && compareAmounts(given, most.String()) == agree {
+		return finding.Finding{}
 	}
-	return phrase.Say("warning.notAsOrdered", "ordered", ordered, "given", given)
-}
-
-// allergyWarnings has a warning for each allergy that a drug matches, and for each that could not be checked against it.
-func (l *List) allergyWarnings(drug string) (warnings []phrase.Phrase) {
-	name := l.table.drug(drug)
-	var unchecked []phrase.Phrase
-	for _, a := range l.allergies {
-		switch class, harmful := harms(name, a.name); {
-		case harmful:
-			warnings = append(warnings, phrase.Join(" ", phrase.Say("warning.allergic", "substance", phrase.Join(" ", a.Substance, phrase.Bracketed(a.Reaction))),
-				phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", phrase.Term("class", class)))))
-		case !l.table.classed(name) && !name.identified():
-			unchecked = append(unchecked, phrase.Say("warning.unrecognised", "drug", drug))
-		case !l.table.classed(name) && len(a.name.classes)+len(a.name.drugs) > 0:
-			unchecked = append(unchecked, phrase.Say("warning.unclassed", "drug", drug))
-		case !l.table.canCheck(a.Substance, name):
-			unchecked = append(unchecked, phrase.Say("warning.unrecognisedAllergy", "substance", a.Substance, "drug", drug))
-		}
+	text := phrase.Say("warning.notAsOrdered", "ordered", ordered, "given", given)
+	if byWeight && taken == mostOf(given, 0) {
+		most.value *= rounding
 	}
-	slices.Sort(unchecked)
-	return append(warnings, slices.Compact(unchecked)...)
-}
-
-// unknownDrug warns of a name that could be any drug's, so that neither a maximum nor an order can be checked against it.
-// Where the site has no maximum, it is enough that the drug's class is known, or that its allergies have drawn a warning.
-func (l *List) unknownDrug(drug string) phrase.Phrase {
-	name := l.table.drug(drug)
-	excused := len(l.table.limits) == 0 && (len(l.allergies) > 0 || l.table.classed(name))
-	return phrase.When(drug != "" && !name.identified() && !excused, phrase.Say("warning.unknownDrug", "drug", drug))
+	if taken.exceeds(most) {
+		return finding.Danger(text)
+	}
+	return finding.Question(text)
 }
 
 // notToBeGiven warns of an order that has ended or moved on, perhaps while the form was open.
@@ -187,9 +199,10 @@ func (l *List) notToBeGiven(d *dose) phrase.Phrase {
 }
 
 // tooSoon warns of the nearest dose of the same drug, under any order or none. For a dose from paper that may be a later one.
-func (l *List) tooSoon(d *dose) phrase.Phrase {
+// It is a danger only inside an interval that was ordered, since many drugs are given a little at a time.
+func (l *List) tooSoon(d *dose) finding.Finding {
 	if d.order != nil && d.order.Shape == Infusion {
-		return "" // it often follows a loading dose, and its rate is changed at any time
+		return finding.Finding{} // it often follows a loading dose, and its rate is changed at any time
 	}
 	least := d.leastApart()
 	var nearest *dose
@@ -200,17 +213,17 @@ func (l *List) tooSoon(d *dose) phrase.Phrase {
 		}
 	}
 	if nearest == nil {
-		return ""
+		return finding.Finding{}
 	}
 	given := phrase.Join(" ", words.Capital(nearest.asOrdered().Drug), nearest.Dose.Dose, phrase.Label("warning.wasGiven", l.chart.Site.Attribution(nearest.record)))
 	apart := words.Duration(time.Duration(least) * time.Millisecond)
 	switch {
 	case nearest.At > d.At+minute:
-		return phrase.Say("warning.givenAfter", "given", given, "apart", apart)
+		return finding.Question(phrase.Say("warning.givenAfter", "given", given, "apart", apart))
 	case d.order != nil && d.order.interval() > 0:
-		return phrase.Say("warning.early", "given", given, "apart", apart)
+		return finding.Danger(phrase.Say("warning.early", "given", given, "apart", apart))
 	}
-	return phrase.Say("warning.givenBefore", "given", given, "apart", apart)
+	return finding.Question(phrase.Say("warning.givenBefore", "given", given, "apart", apart))
 }
 
 // notBegun warns of the first dose of an order that is for later.

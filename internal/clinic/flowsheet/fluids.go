@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/model/phrase"
 )
 
 // A route is a way in or out of the body, and the field of a kind of record that measures it in ml.
@@ -14,16 +14,16 @@ type route struct {
 	out               bool
 }
 
-var routes = []route{
-	{"oral", record.KindFluids, "oral_ml", false},
-	{"iv", record.KindFluids, "iv_ml", false},
-	{"blood", record.KindTransfusion, "volume_ml", false},
-	{"urine", record.KindFluids, "urine_ml", true},
-	{"drain", record.KindFluids, "drain_ml", true},
-	{"gastric", record.KindFluids, "gastric_ml", true},
-	{"other", record.KindFluids, "other_out_ml", true},
-	{"surgery", record.KindSurgery, "blood_loss_ml", true},
-}
+var routes = func() (all []route) {
+	for _, d := range kinds.All {
+		for _, f := range d.Fields {
+			if f.Balance != nil {
+				all = append(all, route{name: f.Balance.Route, kind: d.Kind, field: f.Name, out: f.Balance.Out})
+			}
+		}
+	}
+	return all
+}()
 
 func (way route) has(r *record.Record) bool {
 	return r.Kind == way.kind && !r.Restated && (r.Field(way.field) != "" || r.Kind == record.KindTransfusion)
@@ -43,9 +43,25 @@ type Balance struct {
 	Unmeasured int `json:"unmeasured"`
 }
 
+// mostDays is how far back balances go.
+const mostDays = 3
+
+func daysAgo(r *record.Record, now int64) int {
+	return int(min(max(now-r.Ended(), 0)/(24*time.Hour).Milliseconds(), mostDays))
+}
+
+// StillCounted is how many of some records are recent enough to be in a balance.
+func StillCounted(records record.History, now int64) (n int) {
+	for _, r := range records {
+		if daysAgo(r, now) < mostDays {
+			n++
+		}
+	}
+	return n
+}
+
 // Fluids gives the balance of the last 24 hours, and then of each 24 hours before, as far back as there is any or three days.
 func Fluids(stay record.History, now int64) []Balance {
-	const mostDays = 3
 	balances := []Balance{}
 	for _, r := range stay {
 		if elsewhere := r.Referred(); elsewhere != nil && elsewhere.Field(record.FieldBalanced) == "true" {
@@ -55,7 +71,7 @@ func Fluids(stay record.History, now int64) []Balance {
 			if !way.has(r) {
 				continue
 			}
-			day := int(min(max(now-r.Ended(), 0)/(24*time.Hour).Milliseconds(), mostDays))
+			day := daysAgo(r, now)
 			if day == mostDays {
 				continue
 			}
@@ -81,15 +97,4 @@ func (b *Balance) add(way route, r *record.Record) {
 	} else {
 		b.In += ml
 	}
-}
-
-// DescribeFluids puts a record of fluids in one line.
-func DescribeFluids(r *record.Record) phrase.Phrase {
-	var amounts []phrase.Phrase
-	for _, way := range routes {
-		if ml := r.Field(way.field); way.kind == record.KindFluids && ml != "" {
-			amounts = append(amounts, phrase.Join(" ", phrase.Term("fluid", way.name), ml+" ml"))
-		}
-	}
-	return phrase.Join(phrase.Colon, phrase.Say("record.fluids"), phrase.List(phrase.Comma, amounts))
 }

@@ -4,26 +4,19 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/clinic/words"
 )
 
-// commonTests have a field each. Any other is named in the field test, and has its result in the field result.
-var commonTests = []string{"hb", "wbc", "platelets", "glucose", "lactate", "sodium", "potassium", "creatinine", "malaria"}
-
-type result struct{ test, text string }
-
-func resultsIn(r *record.Record) (results []result) {
-	for _, test := range commonTests {
-		results = append(results, result{test, r.Quantity(test)})
-	}
-	results = append(results, result{r.Field("test"), r.Field("result")})
-	return slices.DeleteFunc(results, func(one result) bool { return one.text == "" })
-}
+// resultsIn gives those of a panel, each under the name of its test.
+func resultsIn(r *record.Record) []record.Reading { return r.Readings(kinds.Of(record.KindLabs)) }
 
 // IsResult reports whether a record is a laboratory's: a panel from the app, or another system's result in its own form.
 func IsResult(r *record.Record) bool {
-	if _, known := record.KnownKinds[r.Kind]; known {
+	if r.Descriptor().Keep != kinds.Loose {
 		return false
 	}
 	first, _, _ := strings.Cut(strings.ToLower(r.Kind), "_")
@@ -41,18 +34,31 @@ func Labs(results record.History) (panels []Column, others record.History) {
 		}
 		column := Column{At: r.At(), Cells: map[string]Cell{}}
 		for _, one := range resultsIn(r) {
-			column.Cells[one.test] = Cell{Text: one.text}
+			isThis := func(test gjson.Result) bool { return test.Str == one.Code }
+			column.Cells[one.Code] = Cell{Text: one.Value, Abnormal: slices.ContainsFunc(r.Get(record.FieldCritical).Array(), isThis)}
 		}
 		panels = append(panels, column)
 	}
 	return panels, others
 }
 
-// DescribeLabs puts a panel of results in one line.
-func DescribeLabs(r *record.Record) phrase.Phrase {
-	var results []phrase.Phrase
-	for _, one := range resultsIn(r) {
-		results = append(results, phrase.Join(" ", phrase.Term("test", one.test), one.text))
+// LatestResults gives each of a stay's records that has the latest result of some test, in order of care.
+// A record whose test is not known is always among them, and so is one with a critical result.
+func LatestResults(stay record.History) (latest record.History) {
+	results := slices.DeleteFunc(slices.Clone(stay), func(r *record.Record) bool { return !IsResult(r) || r.EnteredInError() })
+	slices.SortStableFunc(results, record.ByTime)
+	met := map[string]bool{}
+	for _, r := range slices.Backward(results) {
+		tests := resultsIn(r)
+		isNews := len(tests) == 0 || r.Kind != record.KindLabs || r.IsCritical()
+		for _, one := range tests {
+			test := words.Fold(one.Code)
+			isNews, met[test] = isNews || test == "" || !met[test], true
+		}
+		if isNews {
+			latest = append(latest, r)
+		}
 	}
-	return phrase.Join(phrase.Colon, phrase.Say("record.labs"), phrase.List(phrase.Comma, results))
+	slices.Reverse(latest)
+	return latest
 }

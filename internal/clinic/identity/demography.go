@@ -58,9 +58,7 @@ func YearsOf(written string) (years float64, ok bool) {
 	if age == "newborn" || age == "<1" {
 		return 0, true
 	}
-	for _, roughly := range []string{"about", "approx.", "approx", "around", "~", "?"} {
-		age = strings.TrimSpace(strings.TrimPrefix(age, roughly))
-	}
+	age = withoutRoughly(age)
 	age = strings.TrimRightFunc(strings.TrimSuffix(age, " old"), unicode.IsPunct)
 	amount, unit, ok := words.Amount(age)
 	for inAYear, words := range ageUnits {
@@ -69,6 +67,18 @@ func YearsOf(written string) (years float64, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// wordsForRoughly may stand before or after an age, in each of the app's languages. Of two that begin alike, the longer is first.
+var wordsForRoughly = strings.Split(words.Fold("approximately,approx.,approx,about,around,roughly,estimated,~,≈,?,environ,env.,vers,à peu près,"+
+	"aproximadamente,aprox.,aprox,alrededor de,cerca de,unos,приблизно,близько,біля,حوالي,نحو,تقريبا,قرابة,بحدود"), ",")
+
+// withoutRoughly leaves those out of an age that words.Fold has given.
+func withoutRoughly(age string) string {
+	for _, roughly := range wordsForRoughly {
+		age = strings.TrimSpace(strings.TrimSuffix(strings.TrimPrefix(age, roughly), roughly))
+	}
+	return age
 }
 
 // YearsOn gives an age on some day. It goes by a whole date of birth, then by the age that was given, and then by a month or a year of birth.

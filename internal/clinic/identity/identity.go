@@ -2,7 +2,9 @@ package identity
 
 import (
 	"cmp"
+	"strings"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/phrase"
 )
@@ -29,7 +31,7 @@ func (id *Identity) fields() map[string]*string {
 // identityIn reads the fields that a registration gives.
 func identityIn(r *record.Record) Identity {
 	return Identity{
-		Name:       cmp.Or(r.Field("name"), fhirName(r)),
+		Name:       r.Field("name"),
 		Alias:      r.Field("alias"),
 		Sex:        r.Field("sex", "gender"),
 		Age:        r.Field("age"),
@@ -68,7 +70,7 @@ func Particulars(r *record.Record) phrase.Phrase {
 		removed = append(removed, phrase.Term("detail", field))
 	}
 	return phrase.Join(phrase.Comma, cmp.Or(id.Name, id.Alias), phrase.Term("sex", id.Sex), phrase.Label("register.age", id.Age), phrase.Label("register.born", id.Born),
-		phrase.Label("register.group", id.BloodGroup), phrase.Label("register.ward", r.Field("ward")), id.Complaint, fhirDeath(r),
+		phrase.Label("register.group", id.BloodGroup), phrase.Label("register.ward", r.Field("ward")), id.Complaint, saidDead(r),
 		phrase.Label("register.allergies", r.Field("allergies", "allergy")), phrase.Label("register.removed", phrase.List(phrase.Comma, removed)))
 }
 
@@ -110,4 +112,10 @@ func (f *Family) Namings() map[string]Naming {
 		namings[band] = Naming{Name: id.Name, Alias: id.Alias, Struck: namings[band].Struck}
 	}
 	return namings
+}
+
+// saidDead tells of a death that another system reports in a registration. Only a discharge ends a stay, so it is for staff to act on.
+func saidDead(r *record.Record) phrase.Phrase {
+	when := r.Field(fhir.SaidDead)
+	return phrase.When(when != "", phrase.Join(" ", phrase.Say("register.saidDead"), strings.TrimPrefix(when, "true")))
 }

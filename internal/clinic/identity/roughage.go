@@ -27,7 +27,7 @@ var shorthandUnits = map[string]string{"12": "months", "52": "weeks", "7": "days
 // RoughYearsOf reads the ages that YearsOf does not, such as "infant", "6/12", "3-4" or "1y 6m". It gives the least
 // that they can mean, which is near enough to choose a score's thresholds, though not to count a patient by.
 func RoughYearsOf(written string) (years float64, ok bool) {
-	age := strings.TrimSpace(words.Fold(written))
+	age := withoutRoughly(strings.TrimSpace(words.Fold(written)))
 	if number, denominator, _ := strings.Cut(age, "/"); shorthandUnits[denominator] != "" {
 		return YearsOf(number + shorthandUnits[denominator])
 	}

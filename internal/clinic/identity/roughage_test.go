@@ -20,3 +20,11 @@ func TestRoughAges(t *testing.T) {
 		}
 	}
 }
+
+func TestARoughAgeIsReadInEachOfTheAppsLanguages(t *testing.T) {
+	for _, age := range []string{"حوالي ٣٠", "٣٠ سنة تقريباً", "environ 30 ans", "30 ans environ", "unos 30 años", "aprox. 30", "близько 30 років", "approximately 30"} {
+		if years, ok := YearsOf(age); !ok || years != 30 {
+			t.Errorf("%q is read as %v, %v", age, years, ok)
+		}
+	}
+}

@@ -44,6 +44,8 @@ const (
 
 	AlertLookalike = "lookalike"
 	AlertRepeat    = "repeat"
+	AlertResent    = "resent"
+	AlertCritical  = "critical"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

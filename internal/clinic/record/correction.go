@@ -6,23 +6,24 @@ import (
 
 // Strike marks the records that are Struck, and gives each the versions that it Replaced.
 func (h History) Strike() {
-	struck, replaced := h.struck()
+	struck, replaced, overruled := h.struck()
 	for _, r := range h {
-		r.Struck, r.Replaced = struck[r.ID], replaced[r]
+		r.Struck, r.Replaced, r.Overruled = struck[r.ID], replaced[r], overruled[r]
 	}
 }
 
 // Struck gives the records that no longer count: those that were corrected, sent again, or taken in twice.
 func (h History) Struck() map[event.ID]bool {
-	struck, _ := h.struck()
+	struck, _, _ := h.struck()
 	return struck
 }
 
-func (h History) struck() (struck map[event.ID]bool, replaced map[*Record]History) {
+func (h History) struck() (struck map[event.ID]bool, replaced map[*Record]History, overruled map[*Record]*Record) {
 	struck = h.corrected()
+	overruled = h.markOverruled(struck)
 	replaced = h.markResent(struck)
 	h.markRepeats(struck)
-	return struck, replaced
+	return struck, replaced, overruled
 }
 
 // corrected gives the targets of a chart's corrections that are not themselves struck. A correction may come before its

@@ -34,6 +34,15 @@ func Offers(covers ...*Record) (offers []Offer) {
 	return offers
 }
 
+// OffersByOrigin gives every offer of a chart's covers.
+func (h History) OffersByOrigin() map[string]Offer {
+	offers := map[string]Offer{}
+	for _, offer := range Offers(h.Covers()...) {
+		offers[offer.Origin] = offer
+	}
+	return offers
+}
+
 // Covers gives a chart's last covers.
 func (h History) Covers() History { return Tail(h.Of(KindReferralReceived), LeastReach) }
 

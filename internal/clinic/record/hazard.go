@@ -19,6 +19,9 @@ func (in *Inbox) RaiseHazard(kind string, headline phrase.Phrase, records Histor
 	return alert
 }
 
+// Decision gives the latest that an acknowledgement gives about an alert, or nil.
+func (h History) Decision(alert string) *Decision { return decisionsIn(h)[alert] }
+
 // decisionsIn gives the latest decision about each alert, by the alert's id.
 func decisionsIn(h History) map[string]*Decision {
 	decided := map[string]*Decision{}

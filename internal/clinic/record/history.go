@@ -17,7 +17,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 	records := make([]Record, len(entries))
 	for i := range entries {
 		records[i] = RecordOf(&entries[i])
-		records[i].Zone = s.Zone
+		records[i].Zone, records[i].relink = s.Zone, s.Relink
 		records[i].copied = s.Copied != nil && s.Copied(entries[i].ID.Phone)
 		if r := &records[i]; s.Unheard != nil && (r.ByOutsider() && !r.dated() || r.Entry.Seen.Outdistances(0)) {
 			r.unheard = s.Unheard(r.Place().Term)
@@ -45,7 +45,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 func (h History) Of(kinds ...string) History {
 	found := History{}
 	for _, r := range h {
-		if r.Stands() && slices.Contains(kinds, r.Kind) {
+		if slices.Contains(kinds, r.Kind) && r.Stands() {
 			found = append(found, r)
 		}
 	}

@@ -19,10 +19,14 @@ type Doubt struct {
 	AsOf       int64 // when this copy was last known to be current, in Unix milliseconds; zero if never
 	// Live, if set, says how far colleagues' phones have kept an offline copy current since then.
 	Live phrase.Phrase
-	// Silences is the phones that may hold doses which the last server lacked.
+	// Silences is the phones that may hold doses which the holder lacks.
 	Silences []silence.Silence
 	// Held says that some of the chart's records await review.
 	Held bool
+	// UncheckedUntil is as the function of that name gives it for the chart's alerts.
+	UncheckedUntil int64
+	// CautionsOnly is for a paper. That is read long after, and has only part of the chart, so it gives no all-clear.
+	CautionsOnly bool
 	// Now is the holder's time, if it may have records with no stamp.
 	Now int64
 }
@@ -40,9 +44,10 @@ func AwaitsReview(chains []event.Entity, silences ...silence.Silence) bool {
 // Lacks says in plain words what a chart may lack, allergies first.
 func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	missing := slices.DeleteFunc(slices.Clone(timeline), func(r *Record) bool { return !r.Missing || r.Struck })
-	caveat := phrase.Join(" ", phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
+	unchecked := phrase.When(d.UncheckedUntil != 0, phrase.Say("lacks.unchecked", "time", s.Clock(d.UncheckedUntil)))
+	caveat := phrase.Join(" ", unchecked, phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
 	if len(missing) == 0 {
-		return cmp.Or(caveat, phrase.Say("lacks.nothing"))
+		return cmp.Or(caveat, phrase.When(!d.CautionsOnly, phrase.Say("lacks.nothing")))
 	}
 	return phrase.Join(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
 }
@@ -53,8 +58,10 @@ func allergyVerdict(missing History, d Doubt) phrase.Phrase {
 		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
 	switch {
-	case doubtful || d.Held || d.Gaps || d.Since == 0 && d.Rebuilding:
+	case doubtful || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")
+	case d.CautionsOnly:
+		return ""
 	case d.Offline || d.Unheard != 0 || d.Rebuilding:
 		return phrase.Say("lacks.noAllergyKnownMissing")
 	}

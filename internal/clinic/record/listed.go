@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -33,39 +34,29 @@ func (h History) noteListing() {
 	}
 }
 
-// noteLinks lists a late record before the first of its phone's next boot, where that is on another of a chart's chains.
-// Release 0.6.0 did not tell apps where such a record goes.
+// noteLinks has a chart's chains follow the links that lead from one to another. An app has ordered each chain alone, and
+// release 0.6.0 did not tell it where a late record goes.
 func noteLinks(chains []History) {
-	next := map[event.ID]*Record{} // by the boot that it follows
-	for _, h := range chains {
-		for _, r := range h {
-			boot := r.Entry.After.OfBoot()
-			linked := r.Position.Seq != 0 && !r.ByOutsider() && boot.Phone == r.ID.Phone
-			if linked && (next[boot] == nil || r.ListedBefore(next[boot])) {
-				next[boot] = r
-			}
-		}
+	stamped := slices.DeleteFunc(slices.Concat(chains...), func(r *Record) bool { return r.Position.Seq == 0 })
+	if len(stamped) == 0 || stamped[0].relink == nil {
+		return
 	}
-	for range len(next) { // a move can take the boot before along with it
-		moved := false
-		for _, h := range chains {
-			moved = h.moveBefore(next) || moved
+	entries := make([]*event.Entry, len(stamped))
+	for range chains { // a record that moves takes the earlier ones of its chain along, and those have links too
+		slices.SortStableFunc(stamped, func(a, b *Record) int { return cmp.Or(a.listed().Compare(b.listed()), a.Position.Compare(b.Position)) })
+		for i, r := range stamped {
+			entries[i] = r.Entry
 		}
-		if !moved {
+		var relinked History
+		for _, i := range stamped[0].relink(entries) {
+			relinked = append(relinked, stamped[i])
+		}
+		if relinked == nil {
 			return
 		}
-	}
-}
-
-func (h History) moveBefore(next map[event.ID]*Record) (moved bool) {
-	for _, r := range h {
-		first := next[r.ID.OfBoot()]
-		if first != nil && r.Position.Seq != 0 && r.ID.Counter <= first.Entry.After.Counter && first.listed().Compare(r.listed()) < 0 {
-			r.ahead, moved = new(first.listed().JustBefore()), true
+		relinked.noteListing()
+		for _, h := range chains {
+			h.noteListing()
 		}
 	}
-	if moved {
-		h.noteListing()
-	}
-	return moved
 }

@@ -1,10 +1,12 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/fhir"
+	"lifeboat/internal/clinic/kinds"
 )
 
 // Units gives the label of each unit that a record names. Another system may write several bags as one transfusion.
@@ -44,9 +46,11 @@ func (r *Record) PatientKeys() (keys []string) {
 // NotDone reports whether the body is a FHIR resource that says that its care was never given.
 func (r *Record) NotDone() bool { return r.Field("status") == "not-done" || r.EnteredInError() }
 
+var procedureKinds = kinds.With(kinds.Procedure)
+
 // procedureNotDone is NotDone for an operation or a transfusion, which then counts for nothing.
 func (r *Record) procedureNotDone() bool {
-	return (r.Kind == KindSurgery || r.Kind == KindTransfusion) && r.NotDone()
+	return slices.Contains(procedureKinds, r.Kind) && r.NotDone()
 }
 
 // Cleared gives the fields that a registration empties. It must list them, since a blank field is an absent one.
@@ -72,7 +76,7 @@ func (r *Record) Carer() string { return r.Field("recorder", "by") }
 
 // Performers gives the names of those who, by a FHIR resource, gave or ordered its care.
 func (r *Record) Performers() (names []string) {
-	for _, name := range append(r.Get("performer.#.actor.display").Array(), r.Get("requester.display").Array()...) {
+	for _, name := range r.Get(fhir.Performers).Array() {
 		names = append(names, name.Str)
 	}
 	return names
@@ -86,21 +90,5 @@ func (r *Record) Unfinished() string {
 	return ""
 }
 
-// ConceptText puts a FHIR CodeableConcept in words. One that has only a code is shown by that, which someone can look up.
-func ConceptText(v gjson.Result) string {
-	return cmp.Or(Text(v), Text(v.Get("coding.#(display).display")), Text(v.Get("coding.0.code")))
-}
-
 // Drug gives the drug that an order or a dose names.
-func (r *Record) Drug() string {
-	if name := r.Field("drug", "medicationCodeableConcept", "medicationCodeableConcept.coding.#(display).display", "medicationReference.display"); name != "" {
-		return name
-	}
-	reference := r.Field("medicationReference.reference")
-	for _, resource := range r.Get("contained").Array() {
-		if "#"+resource.Get("id").Str == reference {
-			return cmp.Or(ConceptText(resource.Get("code")), reference)
-		}
-	}
-	return cmp.Or(reference, r.Field("medicationCodeableConcept.coding.0.code")) // which someone can look up
-}
+func (r *Record) Drug() string { return r.Field("drug") }

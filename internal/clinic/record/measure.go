@@ -1,7 +1,7 @@
 package record
 
 import (
-	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -12,28 +12,17 @@ type Measure struct {
 }
 
 // Measures are the vital signs that a chart shows.
-var Measures = []Measure{
-	{phrase.Say("sign.pulse"), []string{"pulse"}},
-	{phrase.Say("sign.pressure"), []string{"systolic", "diastolic"}},
-	{phrase.Say("sign.resp"), []string{"resp"}},
-	{phrase.Say("sign.spo2"), []string{"spo2"}},
-	{phrase.Say("sign.oxygen"), []string{"oxygen"}},
-	{phrase.Say("sign.temp"), []string{"temp"}},
-	{phrase.Say("sign.gcs"), []string{"gcs"}},
-	{phrase.Say("sign.refill"), []string{"refill"}},
-	{phrase.Say("sign.pain"), []string{"pain"}},
-	{phrase.Say("sign.weight"), []string{"weight"}},
-}
+var Measures = func() (all []Measure) {
+	for _, part := range kinds.Of(KindVitals).Line.Parts {
+		all = append(all, Measure{Name: part.Name.Phrase(), Fields: part.Fields})
+	}
+	return all
+}()
 
-// In gives the reading that a record has, or nothing. Half a blood pressure shows which half it is.
+// In gives the reading that a record has, or nothing.
 func (m Measure) In(r *Record) string {
 	if len(m.Fields) == 1 {
 		return r.Quantity(m.Fields[0])
 	}
-	systolic := r.Quantity(m.Fields[0])
-	diastolic := r.Quantity(m.Fields[1])
-	if systolic == "" && diastolic != "" {
-		systolic = "?"
-	}
-	return words.Joined("/", systolic, diastolic)
+	return r.ratio(m.Fields[0], m.Fields[1])
 }

@@ -15,7 +15,7 @@ func (r *Record) TimeInDoubt() bool {
 	switch {
 	case !r.ClockJumped() || r.Missing:
 		return false
-	case r.WrongClock && !r.Entry.Fields.WrittenWhile(event.NoServer|event.ClockUnchecked): // a phone with no hub omits NoServer
+	case r.WrongClock && !r.Entry.Fields.WrittenWhile(event.NoServer|event.ClockUnchecked): // up to 0.8.0, a phone with no hub omitted NoServer
 		return false
 	case r.Position.Seq != 0 && !r.SlowToArrive() && !r.DatedAfterStamp():
 		return false

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
@@ -69,7 +68,7 @@ func (r *Record) At() int64 {
 
 // Began is At, but puts an operation on the day that it began, though its note is often written after midnight.
 func (r *Record) Began() int64 {
-	if r.Kind == KindSurgery {
+	if r.Descriptor().Lasts() {
 		if start, ok := r.Moment("start"); ok {
 			return start
 		}
@@ -79,7 +78,7 @@ func (r *Record) Began() int64 {
 
 // Ended is At, but gives an operation's own end or, failing that, its start.
 func (r *Record) Ended() int64 {
-	if r.Kind != KindSurgery {
+	if !r.Descriptor().Lasts() {
 		return r.At()
 	}
 	end, _ := r.Moment("end")
@@ -103,24 +102,10 @@ func (r *Record) StatedTime() (ms int64, stated bool) {
 	return r.at, r.at != 0
 }
 
-// fhirTimes is where FHIR's resources keep the time of care.
-var fhirTimes = []string{"effectiveDateTime", "effectivePeriod.start", "authoredOn", "performedDateTime", "performedPeriod.start"}
-
 // ReadTime parses the time of care that the body gives, or gives zero.
-func (r *Record) ReadTime() int64 {
-	if bytes.Contains(r.Body, []byte(`"at"`)) || r.oddField("at").Exists() { // the first is quicker than parsing
-		if ms, ok := r.Moment("at"); ok {
-			return ms
-		}
-	}
-	if bytes.Contains(r.Body, []byte(`"resourceType"`)) {
-		for _, path := range fhirTimes {
-			if ms, ok := r.Moment(path); ok {
-				return ms
-			}
-		}
-	}
-	return 0
+func (r *Record) ReadTime() (ms int64) {
+	ms, _ = r.Moment("at")
+	return ms
 }
 
 // DatedByDay reports whether the time of care is a date alone, which is the only kind that depends on the zone.

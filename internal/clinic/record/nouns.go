@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -10,7 +11,9 @@ import (
 func Noun(kind string) phrase.Phrase { return phrase.Label("kind.one", namedKind(kind)) }
 
 // namedKinds are the kinds that staff have a word for, the most important first.
-var namedKinds = []string{KindAllergy, KindDose, KindOrder, KindTransfusion, KindTriage, KindSurgery, KindCorrection, KindMove, KindVitals, KindNote}
+var namedKinds = slices.SortedFunc(
+	slices.Values(kinds.Where(func(d *kinds.Descriptor) bool { return d.Noun > 0 })),
+	func(a, b string) int { return kinds.Of(a).Noun - kinds.Of(b).Noun })
 
 // countByKind gives words such as "1 allergy, 2 doses and 3 notes".
 func countByKind(records History) phrase.Phrase {
@@ -30,7 +33,7 @@ func countByKind(records History) phrase.Phrase {
 }
 
 func namedKind(kind string) string {
-	if slices.Contains(namedKinds, kind) {
+	if kinds.Of(kind).Noun > 0 {
 		return kind
 	}
 	return "other"

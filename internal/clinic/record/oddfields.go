@@ -17,11 +17,17 @@ type oddFields struct {
 	byPlain map[string]gjson.Result
 }
 
-func (r *Record) oddField(name string) gjson.Result {
+// mayName is false only if the body has no field of a name, in any spelling.
+func (r *Record) mayName(name string) bool {
 	if r.odd.names == 0 {
 		r.odd.names = namesIn(r.Body)
 	}
-	if wanted := filterOf(name); r.odd.names&wanted != wanted {
+	wanted := filterOf(name)
+	return r.odd.names&wanted == wanted
+}
+
+func (r *Record) oddField(name string) gjson.Result {
+	if !r.mayName(name) {
 		return gjson.Result{}
 	}
 	if r.odd.byPlain == nil {
@@ -43,6 +49,8 @@ func filterOf[T string | []byte](name T) nameFilter {
 		switch c := name[i]; {
 		case c >= utf8.RuneSelf || c == '\\':
 			return anyName
+		case c == ':' || c == '"': // namesIn cannot find such a name, so no body may be ruled out
+			return 0
 		case c != '_' && c != '-' && c != ' ':
 			hash = (hash + uint64(c|0x20)) * mixer // that bit is all that tells a capital from its small letter
 		}

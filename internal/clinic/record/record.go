@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"encoding/json"
 	"math"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -44,24 +44,27 @@ type Record struct {
 	Struck   bool            `json:"struck,omitempty"`  // a correction withdrew it
 	Missing  bool            `json:"missing,omitempty"` // it is known to exist, but its body is not here
 
-	Entry      *event.Entry   `json:"-"`
-	ahead      *event.Place   // where its chain lists it, if that is sooner than its entry says
-	Zone       *time.Location `json:"-"`          // of the times in its line; nil is UTC
-	WrongClock bool           `json:"-"`          // its author's clock was plainly wrong
-	First      bool           `json:"-" cbor:"-"` // of its chain
-	Replaced   History        `json:"-" cbor:"-"` // the earlier versions of a FHIR dose, oldest first, less any that staff corrected
-	copied     bool           // its phone's other boots may have been on another device
-	unlinked   bool           // an import has lost what its boot followed
-	unheard    []event.Term   // those that its server had not heard of, if its own Seen cannot say
-	boot       int            // the BootOrder of one that is not stamped
-	odd        oddFields
-	index      *fieldIndex // while it is read Closely
-	Restated   bool        `json:"-"` // another record gives the volume of the same transfusion
-	Refiled    string      `json:"-"` // the patient that a split gave it to
-	keyed      string      // its band, once worked out
-	tied       [2]string   // the bands of a merge, once worked out
-	atRead     bool
-	at         int64 // the time of care that the body gives, once atRead; zero if it gives none
+	Entry       *event.Entry               `json:"-"`
+	ahead       *event.Place               // where its chain lists it, if that is sooner than its entry says
+	Zone        *time.Location             `json:"-"`          // of the times in its line; nil is UTC
+	WrongClock  bool                       `json:"-"`          // its author's clock was plainly wrong
+	First       bool                       `json:"-" cbor:"-"` // of its chain
+	Replaced    History                    `json:"-" cbor:"-"` // the earlier versions of a FHIR dose, oldest first, less any that staff corrected
+	Overruled   *Record                    `json:"-" cbor:"-"` // the correction by staff of a FHIR resource, if this only sends that again
+	relink      func([]*event.Entry) []int // its site's Relink
+	copied      bool                       // its phone's other boots may have been on another device
+	unlinked    bool                       // an import has lost what its boot followed
+	unheard     []event.Unheard            // what its server had not heard of, if its own Seen cannot say
+	boot        int                        // the BootOrder of one that is not stamped
+	odd         oddFields
+	translation translation
+	index       *fieldIndex // while it is read Closely
+	Restated    bool        `json:"-"` // another record gives the volume of the same transfusion
+	Refiled     string      `json:"-"` // the patient that a split gave it to
+	keyed       string      // its band, once worked out
+	tied        [2]string   // the bands of a merge, once worked out
+	atRead      bool
+	at          int64 // the time of care that the body gives, once atRead; zero if it gives none
 }
 
 // NewRecord wraps an entry. It leaves Author and Text empty.
@@ -96,12 +99,19 @@ func (r *Record) Field(paths ...string) string {
 // Quantity is Field for an amount or a reading, which colleagues must be able to read whatever their script.
 func (r *Record) Quantity(path string) string { return words.PlainNumbers(r.Field(path)) }
 
-// Get gives the value at a path in the body.
+// Get gives the value at a path in the body, or in its Translation.
 func (r *Record) Get(path string) gjson.Result {
-	var v gjson.Result
-	if r.index != nil {
+	v, isTranslated := r.translated(path)
+	if isTranslated {
+		return v
+	}
+	name, _, nested := strings.Cut(path, ".")
+	switch named := r.mayName(name); {
+	case !named && !nested:
+		return v
+	case r.index != nil:
 		v = r.index.get(path)
-	} else if r.mayHave(path) {
+	case named:
 		v = gjson.GetBytes(r.Body, path)
 	}
 	if v.Exists() {
@@ -110,36 +120,11 @@ func (r *Record) Get(path string) gjson.Result {
 	return r.oddField(path)
 }
 
-// mayHave is much quicker than parsing, and most fields that a fold asks for are absent. A name may be written with escapes.
-func (r *Record) mayHave(path string) bool {
-	name, _, _ := strings.Cut(path, ".")
-	return bytes.Contains(r.Body, []byte(name)) || bytes.IndexByte(r.Body, '\\') >= 0
-}
-
 // WrittenKind is the kind byte for byte.
 func (r *Record) WrittenKind() string { return r.Entry.Kind }
 
-// Text reads any JSON value as words. Of an object it takes what FHIR would display.
-func Text(v gjson.Result) string {
-	switch {
-	case v.IsObject():
-		return scalar(v.Get("text"))
-	case v.IsArray():
-		var parts []string
-		for _, item := range v.Array() {
-			parts = append(parts, scalar(item))
-		}
-		return words.Joined(" ", parts...)
-	}
-	return scalar(v)
-}
-
-func scalar(v gjson.Result) string {
-	if v.Type == gjson.JSON {
-		return ""
-	}
-	return strings.TrimSpace(v.String())
-}
+// Text reads any JSON value as words.
+func Text(v gjson.Result) string { return fhir.Text(v) }
 
 // Ref reads a field as the id of another event. It is zero if the field is not one.
 func (r *Record) Ref(path string) event.ID {

@@ -20,6 +20,8 @@ const (
 	FieldSaw        = "referred_saw"      // names the records of its kind that the original's author had seen
 	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
 	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
+	FieldSince      = "referred_since"    // when an offered order began at its sender
+	FieldNextDose   = "next_dose"         // on an order that continues one, the time that staff confirmed, or that they cannot tell
 	FieldDoubt      = "doubt"             // why the sender could not tell whether an offered order had been given
 	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
 	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
@@ -87,6 +89,11 @@ func (r *Record) Referred() *Record {
 		inner.Entities = append(inner.Entities, event.Entity{Type: UnitType, Key: label.String()})
 	}
 	return inner
+}
+
+// IsWithdrawal reports whether the record tells that another site has taken one off its chart.
+func (r *Record) IsWithdrawal() bool {
+	return r.Kind == KindReferred && r.Field("kind") == KindCorrection
 }
 
 // heldElsewhere is Held for a copy that could replace or repeat an earlier record. What counts is what its author had seen

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/model/event"
 )
 
@@ -63,7 +64,11 @@ func Inherited[T comparable](r *Record, read func(*Record) T) T {
 
 // DoseVersions gives the versions of each FHIR dose that has an id, oldest first. The last stands for them all, so
 // correcting that one withdraws the dose.
-func (h History) DoseVersions() []History { return h.doseVersions(h.corrected()) }
+func (h History) DoseVersions() []History {
+	struck := h.corrected()
+	h.markOverruled(struck)
+	return h.doseVersions(struck)
+}
 
 func (h History) doseVersions(corrected map[event.ID]bool) (doses []History) {
 	// Up to 0.7.0 each version was shown as a dose, and staff corrected one of two to leave the other.
@@ -128,8 +133,7 @@ func (r *Record) EnteredAfresh(earlier History) (afresh bool) {
 
 // isOneStep reports whether correcting a version undoes only that: it withdraws or halts the dose, or reports on an infusion.
 func (r *Record) isOneStep(infused, mayRun map[string]bool) bool {
-	status, order := r.Field("status"), r.Field("order", "request.reference")
-	of := order[strings.LastIndexByte(order, '/')+1:]
+	status, of := r.Field("status"), r.Field("order", fhir.Request)
 	if _, onChart := infused[of]; !onChart && mayRun[r.AdministrationID()] {
 		of = r.Drug()
 	}
@@ -143,10 +147,9 @@ func (h History) infused() map[string]bool {
 		if r.Kind != KindOrder {
 			continue
 		}
-		dosage, dose := r.Get("dosageInstruction.0"), strings.ToLower(r.Field("dose"))
-		hasRate := r.Field("rate") != "" || strings.Contains(dosage.Raw, `"rate`) || strings.Contains(dose, "/h") || strings.Contains(dose, "/min")
-		repeats := r.Field("every_h") != "" || dosage.Get("timing.repeat.period").Exists()
-		runs, drug := strings.EqualFold(r.Field("shape"), "infusion") || hasRate && !repeats, strings.ToLower(r.Drug())
+		dose := strings.ToLower(r.Field("dose"))
+		hasRate := r.Field("rate") != "" || strings.Contains(dose, "/h") || strings.Contains(dose, "/min")
+		runs, drug := strings.EqualFold(r.Field("shape"), "infusion") || hasRate && r.Field("every_h") == "", strings.ToLower(r.Drug())
 		infused[r.ID.String()], infused[drug] = runs, runs || infused[drug]
 	}
 	delete(infused, "") // a stop names no drug
@@ -166,8 +169,8 @@ func (h History) mayRun() map[string]bool {
 	}
 	for _, r := range h {
 		if id := r.AdministrationID(); id != "" {
-			amount := r.Get("dose").Raw + r.Get("dosage.dose.value").Raw + r.Field("dosage.dose.unit", "dosage.dose.code")
-			hasRate := strings.Contains(amount, "/") || bytes.Contains(r.Body, []byte(`"rate`))
+			amount := r.Field("dose")
+			hasRate := strings.Contains(amount, "/") || r.Field("rate") != ""
 			mayRun[id] = mayRun[id] || r.Field("status") != "completed" || amount == "" || hasRate || filed[r.ID] || r.Field(FieldCourse) != ""
 		}
 	}
@@ -201,7 +204,7 @@ func (h History) markResent(struck map[event.ID]bool) map[*Record]History {
 
 // keepsDrugOf reports whether a dose names the drug or the order of an earlier one, and no other. A withdrawal need name neither.
 func (r *Record) keepsDrugOf(earlier *Record) bool {
-	names := func(r *Record) [2]string { return [2]string{r.Drug(), r.Field("order", "request.reference")} }
+	names := func(r *Record) [2]string { return [2]string{r.Drug(), r.Field("order", fhir.Request)} }
 	now, before := names(r), names(earlier)
 	shared := r.EnteredInError() && now == [2]string{}
 	for i := range now {

@@ -3,6 +3,7 @@ package record
 import (
 	"time"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -24,16 +25,20 @@ type Site struct {
 	Ward func(event.ID) string
 	// Copied reports whether a phone has been on more than one device. The default is that none has.
 	Copied func(event.PhoneID) bool
-	// Unheard gives the lower terms that a term's server had not heard of when it opened that. The default is none.
-	Unheard func(event.Term) []event.Term
+	// Unheard gives what a term's server had not heard of lower ones. The default is none.
+	Unheard func(event.Term) []event.Unheard
 	// WrittenOff is the positions that were given up for lost, though some of their entries may be here.
 	WrittenOff event.Spans
 	// Cleared gives those of them that can hide no entry of a chain. The default is none.
 	Cleared func(event.Entity) event.Spans
 	// Sought gives the other positions that may hide an entry of a chain, and that no reachable phone has. The default is none.
 	Sought func(event.Entity) event.Spans
+	// BlindSpells are those in which saved records may have been lost with no trace, in order.
+	BlindSpells []roster.BlindSpell
 	// BootOrder ranks the holder's own boots, for its writes that are not yet stamped, the earliest lowest.
 	BootOrder func(boot uint64) int
+	// Relink is order.Relink, for a reader that has ordered each chain alone. A server's entries come with their places in the whole history.
+	Relink func(listed []*event.Entry) []int
 	// Zone is the time zone of the times in sentences. The default is UTC.
 	Zone *time.Location
 	// DrugClasses is the site's table for warnings of allergy. The default is drugs.DefaultClasses.

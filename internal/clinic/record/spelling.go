@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
 )
@@ -57,15 +58,7 @@ func (v vocabulary) meant(written string) string {
 
 var (
 	knownTypes = vocabularyOf(PatientType, UnitType)
-	// KnownKinds are the kinds that the fold understands.
-	KnownKinds = vocabularyOf(
-		KindRegister, KindTriage, KindAllergy, KindVitals, KindOrder, KindDose, KindSurgery, KindNote, KindMove,
-		KindDischarge, KindMerge, KindSplit, KindTransfusion, KindBloodReceive, KindBloodHandover, KindBloodReturn,
-		KindBloodDiscard, KindCorrection, KindAcknowledge, KindFiling, KindTask, KindRestrictedNote,
-		KindReferral, KindReferralReceived,
-	)
-	// measuredKinds are read by the flowsheet alone.
-	measuredKinds = vocabularyOf(KindFluids, KindLabs)
+	knownKinds = vocabularyOf(kinds.Where(func(d *kinds.Descriptor) bool { return !d.Is(kinds.Exact) })...)
 )
 
 // TypeOf gives an entity's type as it was meant: "Patient" is PatientType. Any other type is given as it was written.
@@ -78,9 +71,4 @@ func Folded(entity event.Entity) bool {
 }
 
 // KindOf gives a kind as it was meant: "Drug Dose" is KindDose. Any other kind is given as it was written.
-func KindOf(written string) string {
-	if kind, usual := KnownKinds[written]; usual {
-		return kind
-	}
-	return measuredKinds.meant(KnownKinds.meant(written))
-}
+func KindOf(written string) string { return knownKinds.meant(written) }

@@ -42,10 +42,10 @@ func (r *Record) inTurnWith(other *Record) bool {
 	return r.Place().Term == other.Place().Term && !r.resent() && (!r.skipsItsTerm() || r.Place().Before(other.Place()))
 }
 
-// strangerTo reports whether a record's server had not heard of the term of one that is listed before it. It is known only
+// strangerTo reports whether a record's server had not heard of one that is listed before it. It is known only
 // of an undated outside write, and of one that had no room to name every term.
 func (r *Record) strangerTo(other *Record) bool {
-	return slices.Contains(r.unheard, other.Place().Term)
+	return slices.ContainsFunc(r.unheard, func(u event.Unheard) bool { return u.Between(r.Place(), other.Place()) })
 }
 
 // followsOutsider reports whether an outside system's record is known to have been sent after another's.

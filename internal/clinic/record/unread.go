@@ -1,9 +1,9 @@
 package record
 
 import (
-	"bytes"
-
 	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/clinic/words"
 )
 
 // A Form is what a field must look like for the fold to read it.
@@ -31,18 +31,7 @@ func Gives[T any](read func(gjson.Result) (T, bool)) func(gjson.Result) bool {
 
 // UnreadTime gives the field for the time of care, and its value, if that was not understood.
 func (r *Record) UnreadTime() string {
-	if written := r.Misfit(AtForm); written != "" {
-		return AtForm.Field + " " + written
-	}
-	if _, stated := r.StatedTime(); stated || !bytes.Contains(r.Body, []byte(`"resourceType"`)) {
-		return ""
-	}
-	for _, path := range fhirTimes {
-		if v := r.Get(path); !IsMoment(v) && AsWritten(v) != "" {
-			return path + " " + AsWritten(v)
-		}
-	}
-	return ""
+	return words.Labelled(AtForm.Field, r.Misfit(AtForm))
 }
 
 // Misfit gives a field as it was written, if it is not in its form.

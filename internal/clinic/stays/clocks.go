@@ -24,11 +24,11 @@ func (c *Chart) doubtClocks(periods []*Stay, periodOf []int) {
 	last, left := c.Last(), c.LastDischarge()
 	for i, r := range c.history {
 		stay := periods[periodOf[i]]
-		// These bring nobody back, but a fast clock can put them in the flowsheet of a later stay.
-		measured := (r.Kind == record.KindFluids || r.Kind == record.KindLabs) && stay.Discharge == nil && r.UncheckedTime()
+		// A fast clock can put these in the flowsheet of a later stay, even if they bring nobody back.
+		measured := slices.Contains(measuredKinds, r.Kind) && stay.Discharge == nil && r.UncheckedTime()
 		found := slices.IndexFunc(discharges, func(d int) bool {
-			if measured {
-				return c.history[d] == left && c.MayBeLater(left, r)
+			if hidden := measured && c.history[d] == left && c.MayBeLater(left, r); hidden || measured && !isVitals(r) {
+				return hidden
 			}
 			if periodOf[i] > periodOf[d] {
 				return c.mayBeUnseenAfter(c.history[d], r)
@@ -55,7 +55,7 @@ func (c *Chart) afterTheirDischarges(landmarks record.History) record.History {
 	returns := slices.DeleteFunc(slices.Clone(landmarks), func(r *record.Record) bool { return c.names.filed[r] != r || !r.UncheckedTime() })
 	for _, r := range record.Tail(returns, record.LeastReach) {
 		from := slices.Index(landmarks, r)
-		if earlier := landmarks[:from].Of(record.KindDischarge).Last(); earlier != nil && c.knew(r, earlier) {
+		if len(landmarks[:from].Of(record.KindDischarge)) > 0 {
 			continue // staff may only have meant that it follows that one
 		}
 		for to := len(landmarks) - 1; to > from; to-- {
@@ -66,4 +66,17 @@ func (c *Chart) afterTheirDischarges(landmarks record.History) record.History {
 		}
 	}
 	return landmarks
+}
+
+// FluidsInDoubt gives the records of fluids that only the doubtful clock of the last discharge puts on their side of it.
+// The open stay's balance may lack them, or count them wrongly.
+func (c *Chart) FluidsInDoubt() record.History {
+	left := c.LastDischarge()
+	if left == nil || c.Last().Discharge != nil || !left.OrderInDoubt() {
+		return nil
+	}
+	return slices.DeleteFunc(c.history.Of(record.KindFluids), func(r *record.Record) bool {
+		answered := c.names.filed[r] != nil || c.names.named(r) != nil && c.knew(r, left)
+		return answered || !c.InLast(r) && c.existedBefore(r, left) || c.InLast(r) && c.WroteAfter(r, left) && !r.DoneEarlier()
+	})
 }

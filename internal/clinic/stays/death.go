@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/event"
@@ -144,7 +145,7 @@ func SuggestsLife(s record.Site, r *record.Record) bool {
 	case record.KindDose:
 		return showsPresence(r)
 	}
-	return r.Kind == record.KindTransfusion || r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
+	return r.Kind == record.KindTransfusion || r.Descriptor().Is(kinds.Presence) && !r.IsAddendum()
 }
 
 func toMortuary(r *record.Record) bool {

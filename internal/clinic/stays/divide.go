@@ -111,6 +111,7 @@ func (c *Chart) concurrentMove(landmarks record.History, at int) *record.Record 
 		for i, n := at+step, 0; i >= 0 && i < len(landmarks) && n < record.LeastReach; i, n = i+step, n+1 {
 			switch r := landmarks[i]; {
 			case !c.IsAbout(discharge, r.Band()):
+			case c.names.filed[r] == discharge: // staff have said that it was in the stay which this ended
 			case r.Kind == record.KindMove && r.DoneEarlier() && c.WroteAfter(r, discharge): // paperwork settles nothing
 			case c.arrives(r, false), r.Kind == record.KindDischarge && c.WroteAfter(discharge, r) && !c.isDisputed(r):
 				return nil

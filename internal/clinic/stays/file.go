@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -106,7 +107,7 @@ func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) 
 	if c.names.filed[r] != nil {
 		return at, true
 	}
-	// No form asks which stay a fluid is of, so it follows the care that staff have filed, whichever stay its phone showed.
+	// A fluid is never under To sort by itself, so it follows the care that staff have filed, whichever stay its phone showed.
 	if last := len(periods) - 1; r.Kind == record.KindFluids && periods[last].firstFiled != nil && !r.UncheckedTime() &&
 		r.CareTime() >= periods[last].firstFiled.CareTime() && c.after(r, periods[last-1].Discharge) {
 		return last, true
@@ -219,10 +220,8 @@ func showsPresence(r *record.Record) bool {
 	case record.KindTask: // any other may be planned for a patient who has left
 		task := event.PlainName(r.Field("task"))
 		return (task == "tourniquet" || task == "packs") && r.Field("done") == ""
-	case record.KindTriage, record.KindVitals, record.KindOrder, record.KindDose, record.KindTransfusion, record.KindSurgery:
-		return !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && r.Field("addendum_to") == ""
 	}
-	return false
+	return r.Descriptor().Is(kinds.Presence) && !r.Missing && !r.Stops() && !r.NotDone() && r.Field("given") != "false" && !r.IsAddendum()
 }
 
 // join makes the chart's stays from its periods. A period that holds only paperwork, or care that is yet to be sorted, is
@@ -289,7 +288,7 @@ func (c *Chart) doubtStraddled(s *Stay, discharges record.History) {
 	own := s.Records.Of(record.KindDischarge)
 	var measured record.History // which would be in an open stay's flowsheet
 	if s.Discharge == nil {
-		measured = s.Records.Of(record.KindFluids, record.KindLabs)
+		measured = slices.DeleteFunc(s.Records.Of(measuredKinds...), isVitals)
 	}
 	for _, d := range discharges {
 		follows := func(r *record.Record) bool { return c.after(r, d) || c.typedUp[d] && r.CareTime() > d.CareTime() }

@@ -33,6 +33,8 @@ type Stay struct {
 	Records record.History
 	// Landmarks are its registrations, moves, operations and discharges, in order of care.
 	Landmarks record.History
+	// Ticking are the registrations and the site's own items, which can tick the daily report, in order of care.
+	Ticking record.History
 	// Doubtful are the records that make it Unconfirmed.
 	Doubtful record.History
 
@@ -130,6 +132,11 @@ func (c *Chart) Summaries() []Summary {
 func (c *Chart) summarise(s *Stay) {
 	landmarks := s.Records.Of(record.KindRegister, record.KindMove, record.KindSurgery, record.KindDischarge)
 	s.Landmarks = c.InCareOrder(slices.DeleteFunc(landmarks, isPlan))
+	s.Ticking = s.Landmarks.Of(record.KindRegister)
+	ticksNothing := func(r *record.Record) bool { return !r.IsItem() || r.Origin() != "" || len(TicksOf(r)) == 0 }
+	if items := slices.DeleteFunc(s.Records.Of(record.ListedKinds...), ticksNothing); len(items) > 0 {
+		s.Ticking = c.InCareOrder(slices.Concat(s.Ticking, items).InHistoryOrder())
+	}
 	if len(s.arrivals) > 0 {
 		s.Arrival = s.arrivals[0]
 	} else {

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 )
 
@@ -38,10 +37,10 @@ func ticksIn(r *record.Record, field string) (ticks []Tick) {
 	return ticks
 }
 
-// Ticked gives what the stay's registrations have ticked and not taken back, each item as it was first ticked.
+// Ticked gives what the stay's registrations and problems have ticked and not taken back, each item as it was first ticked.
 func (s *Stay) Ticked() (ticked []Tick) {
 	index := map[string]int{} // by code
-	for _, r := range s.Landmarks.Of(record.KindRegister) {
+	for _, r := range s.Ticking {
 		for _, gone := range unticks(r) {
 			if i, stands := index[gone.Code()]; stands {
 				ticked[i] = Tick{}
@@ -68,10 +67,19 @@ func TickTexts(ticks []Tick) (texts []string) {
 
 // TicksInWords says what a record ticks for the daily report, and what it takes off.
 func TicksInWords(r *record.Record) phrase.Phrase {
-	if r.Kind != record.KindRegister && r.Kind != record.KindSurgery && r.Kind != record.KindDischarge {
+	if len(r.Descriptor().Report) == 0 {
 		return ""
 	}
 	return phrase.Join(". ",
-		phrase.Label("record.ticked", words.Joined("; ", TickTexts(TicksOf(r))...)),
-		phrase.Label("record.unticked", words.Joined("; ", TickTexts(unticks(r))...)))
+		phrase.Label("record.ticked", ticksInWords(TicksOf(r))),
+		phrase.Label("record.unticked", ticksInWords(unticks(r))))
+}
+
+func ticksInWords(ticks []Tick) phrase.Phrase {
+	said := make([]phrase.Phrase, len(ticks))
+	for i, tick := range ticks {
+		code, label, _ := strings.Cut(tick.Text, " ")
+		said[i] = phrase.Join(" ", code, phrase.Term("report", label))
+	}
+	return phrase.List(phrase.Semicolon, said)
 }

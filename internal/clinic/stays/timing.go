@@ -122,10 +122,8 @@ func (t timing) mayBeUnseenAfter(r, other *record.Record) bool {
 	if t.ownClockMayHide(r, other) || t.dischargesClockMayHide(r, other) {
 		return true
 	}
-	if t.precedes(r, other) && !other.DoneEarlier() {
-		return false
-	}
-	return t.MayBeLater(r, other) && (r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind))
+	weighed := r.Misdated() || other.Misdated() || slices.Contains(Kinds, r.Kind) && slices.Contains(Kinds, other.Kind)
+	return weighed && t.MayBeLater(r, other) && (other.DoneEarlier() || !t.precedes(r, other))
 }
 
 // surelyAfter is after, unless a wrong clock could be all that says so.

@@ -110,7 +110,12 @@ func (c *Chart) settled() func(*record.Record) bool {
 	filings := slices.DeleteFunc(c.history.Of(record.KindFiling), func(r *record.Record) bool { return r.Field("stay") == "" })
 	return func(r *record.Record) bool {
 		knew := func(ack *record.Record) bool { return c.knew(ack, r) }
-		followed := func(filing *record.Record) bool { return c.typedAfter(filing, r) }
+		followed := func(filing *record.Record) bool {
+			// Care that is filed under a discharge shows that an unchecked clock may have put these after it too.
+			target := c.names.find(filing.Field("stay"))
+			parted := r.UncheckedTime() && target != nil && target.Kind == record.KindDischarge
+			return c.typedAfter(filing, r) && !parted
+		}
 		return slices.ContainsFunc(record.Tail(acks, record.LeastReach), knew) ||
 			isVitals(r) && !r.Misdated() && !c.gainsaid[r] && slices.ContainsFunc(record.Tail(filings, record.LeastReach), followed)
 	}

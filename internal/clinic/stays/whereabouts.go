@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/phrase"
 )
@@ -217,7 +218,6 @@ func (c *Chart) standingRegistrations(moves record.History) record.History {
 
 // Kinds are the records that can say whether a patient is in care, and where. A missing dose or set of vital signs is
 // not taken to hide a return.
-var Kinds = []string{
-	record.KindRegister, record.KindMove, record.KindDischarge, record.KindFiling, record.KindMerge, record.KindSplit,
-	record.KindCorrection, record.KindAcknowledge, record.KindTriage, record.KindOrder, record.KindTransfusion, record.KindSurgery,
-}
+var Kinds = kinds.With(kinds.Places)
+
+var measuredKinds = kinds.With(kinds.Measured)

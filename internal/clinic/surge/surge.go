@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A bed is free only if no patient in care has it, keeps it while away, or may have it while records disagree.
+//   - No queue has a patient who is triaged black. The one for theatre has nobody who is there, but for a later return.
 //   - Each queue goes by triage, and then by who has waited longest. Flags play no part, since a phone has only its own
 //     ward's vital signs, and every phone must show the same queue.
 package surge
@@ -58,26 +59,24 @@ type Category struct {
 }
 
 // Survey makes the overview of the patients in care.
-func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
-	o := Overview{Waiting: []Queued{}, Theatre: []Queued{}, Wards: freeBeds(patients, wards)}
+func Survey(patients []*clinic.Summary, wards Wards, now int64) Overview {
+	o := Overview{Waiting: []Queued{}, Theatre: []Queued{}, Wards: wards.Free(patients)}
 	for _, s := range patients {
-		if s.Discharged != "" || len(s.Stays) == 0 {
+		if s.Discharged != "" || len(s.Stays) == 0 || s.Triage.Category == "black" {
 			continue
 		}
-		if ownBed(s).Bed == "" && s.Triage.Category != "black" {
+		if ownBed(s).Bed == "" {
 			o.Waiting = append(o.Waiting, queued(s, s.Stays[len(s.Stays)-1].Arrived, s.Complaint))
 		}
 		for _, task := range slices.SortedFunc(slices.Values(s.Open.Recorded), tasks.SoonestFirst) {
-			if task.Kind == tasks.Theatre {
+			if task.Kind == tasks.Theatre && (!IsTheatre(s.Place.Ward) || isLater(task.Due, now)) {
 				o.Theatre = append(o.Theatre, queued(s, task.Due, task.Text))
 				break // a patient has one place in the queue
 			}
 		}
 	}
-	// A colleague's clock may be a little ahead, and their request for theatre now must not pass for a later plan.
-	const clocksDiffer = 5 * 60_000
 	for i := range o.Theatre {
-		if o.Theatre[i].Since > now+clocksDiffer {
+		if isLater(o.Theatre[i].Since, now) {
 			o.Theatre[i].urgency = -1
 		}
 	}
@@ -85,6 +84,13 @@ func Survey(patients []*clinic.Summary, wards []Ward, now int64) Overview {
 	slices.SortFunc(o.Theatre, nextFirst)
 	o.Categories = categories(o.Waiting)
 	return o
+}
+
+// isLater reports whether a time is still to come. A colleague's clock may be a little ahead, and their request for
+// theatre now must not pass for a later plan.
+func isLater(at, now int64) bool {
+	const clocksDiffer = 5 * 60_000
+	return at > now+clocksDiffer
 }
 
 // ownBed is the one that is kept for a patient who is away or, if none is, the one that they are in.
@@ -120,24 +126,17 @@ func categories(waiting []Queued) []Category {
 	return all
 }
 
-func freeBeds(patients []*clinic.Summary, wards []Ward) []FreeBeds {
+// Free gives the beds of each ward that none of some patients has.
+func (wards Wards) Free(patients []*clinic.Summary) []FreeBeds {
 	occupants, claimed, inWard := map[stays.Place]int{}, map[stays.Place]bool{}, map[string]int{}
 	for _, s := range patients {
 		if s.Discharged != "" {
 			continue
 		}
-		own := ownBed(s)
-		key := BedKey(own.Ward, own.Bed)
-		occupants[key]++
-		inWard[key.Ward]++
-		for _, place := range s.ClaimedBeds {
-			claimed[BedKey(place.Ward, place.Bed)] = true
-		}
-		for _, rival := range s.Rivals {
-			claimed[BedKey(rival.Place.Ward, rival.Place.Bed)] = true
-		}
-		if s.Home != nil {
-			claimed[BedKey(s.Place.Ward, s.Place.Bed)] = true
+		occupants[wards.BedOf(s)]++
+		inWard[stays.WardKey(ownBed(s).Ward)]++
+		for _, key := range wards.BedsOf(s) {
+			claimed[key] = true
 		}
 	}
 	all := []FreeBeds{}
@@ -145,7 +144,7 @@ func freeBeds(patients []*clinic.Summary, wards []Ward) []FreeBeds {
 		count := FreeBeds{Ward: ward.Name, Free: []string{}, Of: len(ward.Beds), Unplaced: inWard[stays.WardKey(ward.Name)]}
 		for i, key := range ward.keys {
 			count.Unplaced -= occupants[key]
-			if occupants[key] == 0 && !claimed[key] {
+			if !claimed[key] {
 				count.Free = append(count.Free, ward.Beds[i])
 			}
 		}

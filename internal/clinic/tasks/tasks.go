@@ -28,6 +28,9 @@ const (
 	Packs        = "packs"
 	Theatre      = "theatre"
 	Referral     = "referral" // a referred patient came with this wristband, and was given the chart that the task names
+	Offer        = "offer"    // a referral offers an order, which nobody has continued or declined
+	Lab          = "lab"      // a request, which a result that names it closes too
+	XRay         = "xray"     // likewise
 	Other        = "other"
 )
 
@@ -35,7 +38,10 @@ const (
 var outlastStay = []string{Tourniquet, Packs, Theatre}
 
 // dueAfter is how long after its start each kind of recorded task is due, if staff gave no time. Any other is due at once.
-var dueAfter = map[string]time.Duration{Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour, Referral: 0}
+var dueAfter = map[string]time.Duration{
+	Tourniquet: 2 * time.Hour, Packs: 24 * time.Hour, Theatre: 24 * time.Hour, Referral: 0,
+	Lab: time.Hour, XRay: time.Hour,
+}
 
 // observeEvery is how often vital signs are due in each triage category, if the last set gave no interval.
 var observeEvery = map[string]time.Duration{"red": time.Hour, "yellow": 4 * time.Hour}
@@ -52,6 +58,8 @@ type Task struct {
 	Since int64  `json:"since,omitempty"` // when it began or, for observations, when they were last taken
 	// Text is staff's own words: the drug, the limb, the number of packs or the plan.
 	Text string `json:"text,omitempty"`
+	// Tests is what a request asks for, by the names in the site's table.
+	Tests []string `json:"tests,omitempty"`
 	// Record opened the task, and is what a record names to close it. It is zero for a dose and for observations.
 	Record event.ID `json:"record,omitzero"`
 	// ByDefault says that nobody gave the time at which it is due.
@@ -65,6 +73,7 @@ type Task struct {
 // Open is what a chart's records say is still to be done, apart from its doses.
 type Open struct {
 	Recorded []Task
+	Offered  []Task
 	// Observed is when vital signs were last taken, and Every the interval that was given with them. Either may be zero.
 	Observed int64
 	Every    time.Duration
@@ -93,6 +102,10 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 			open.Observe(r)
 		case r.Kind == record.KindSurgery:
 			open.Recorded = append(open.Recorded, afterOperation(r)...)
+		case r.Kind == record.KindLabs:
+			done[closing{Lab, r.Ref(record.FieldRequest)}] = true
+		case r.Kind == record.KindXRay:
+			done[closing{XRay, r.Ref(record.FieldRequest)}] = true
 		case r.Kind == record.KindTask && r.Field("done") != "":
 			done[closing{KindOf(r), r.Ref("done")}] = true
 		case r.Kind == record.KindTask && (inLastStay(r) || slices.Contains(outlastStay, KindOf(r))):
@@ -109,7 +122,10 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 		}
 		first[fact] = own
 	}
-	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool { return done[closing{t.Kind, t.Record}] })
+	open.Recorded = slices.DeleteFunc(open.Recorded, func(t Task) bool {
+		isRequest := t.Kind == Lab || t.Kind == XRay // which was Other up to 0.8.0, and was closed as that
+		return done[closing{t.Kind, t.Record}] || isRequest && done[closing{Other, t.Record}]
+	})
 	return open
 }
 
@@ -165,7 +181,19 @@ func newTask(r *record.Record, kind, text string, since int64, dueField string) 
 	if !given {
 		due = since + dueAfter[kind].Milliseconds()
 	}
-	return Task{Kind: kind, Due: due, Since: since, Text: text, Record: r.ID, ByDefault: !given}
+	return Task{Kind: kind, Due: due, Since: since, Text: text, Tests: testsOf(r), Record: r.ID, ByDefault: !given}
+}
+
+func testsOf(r *record.Record) (tests []string) {
+	for _, test := range record.Head(r.Get("tests").Array(), record.LeastReach) {
+		tests = append(tests, record.Text(test))
+	}
+	return tests
+}
+
+// OfRequest reports whether a record asks the laboratory or X-ray for something, or ends such a request.
+func OfRequest(r *record.Record) bool {
+	return r.Kind == record.KindTask && (KindOf(r) == Lab || KindOf(r) == XRay) || r.IsReport() && r.Field(record.FieldRequest) != ""
 }
 
 // afterOperation gives what a surgery note leaves to be done. Packs come out at the return to theatre, if that has a time.
@@ -212,10 +240,15 @@ func SoonestFirst(a, b Task) int {
 
 // Describe puts a record that opens or closes a task in one line.
 func Describe(r *record.Record) phrase.Phrase {
+	var tests []phrase.Phrase
+	for _, test := range testsOf(r) {
+		tests = append(tests, phrase.Term("test", test))
+	}
+	what := phrase.Join(phrase.Comma, phrase.List(phrase.Comma, tests), r.Field("text"))
 	if r.Field("done") != "" {
-		return phrase.Join(phrase.Colon, phrase.Label("task.done", KindOf(r)), r.Field("text"))
+		return phrase.Join(phrase.Colon, phrase.Label("task.done", KindOf(r)), what)
 	}
 	due, given := r.Moment("due")
-	details := phrase.Join(phrase.Comma, r.Field("text"), phrase.When(given, phrase.Label("task.due", r.Zoned(due))))
+	details := phrase.Join(phrase.Comma, what, phrase.When(given, phrase.Label("task.due", r.Zoned(due))))
 	return phrase.Join(phrase.Colon, phrase.Label("task.open", KindOf(r)), details)
 }

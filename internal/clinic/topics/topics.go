@@ -7,8 +7,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/model/event"
 )
@@ -20,6 +22,9 @@ var (
 	// Blood has every record of every unit.
 	Blood = post.NewTopic(post.Wide, "blood")
 )
+
+// Requests has what every ward asks of the laboratory and X-ray, and the answers. Only an app that shows a worklist subscribes.
+var Requests = post.NewTopic(post.Wide, "requests")
 
 // Ward has the records that bring a patient to a ward.
 func Ward(name string) post.Topic { return post.NewTopic(post.Wide, "ward "+stays.WardKey(name)) }
@@ -42,24 +47,28 @@ func BoardRow(patient event.Entity) []post.Topic { return append(Care(patient), 
 
 // Observations has a patient's notes and vital signs.
 func Observations(patient event.Entity) post.Topic {
-	return post.NewTopic(post.Routine, "observations "+record.KeyOf(patient.Key))
+	return ofChart(post.Routine, patient)
 }
 
 // urgentVitals has those sets of a patient's vital signs that a flag on the board can rest on. A whole ward
 // subscribes to them, which would take too much airtime for every set.
 func urgentVitals(patient event.Entity) post.Topic {
-	return post.NewTopic(post.Chart, "urgent vitals "+record.KeyOf(patient.Key))
+	return ofChart(post.Chart, patient).Facet(2)
 }
 
 func isUrgent(e *event.Event) bool { return event.BodyField(e.Body, "urgent").Type == gjson.True }
 
 // Doses has a patient's doses.
 func Doses(patient event.Entity) post.Topic {
-	return post.NewTopic(post.Chart, "doses "+record.KeyOf(patient.Key))
+	return ofChart(post.Chart, patient).Facet(0)
 }
 
 func otherCare(patient event.Entity) post.Topic {
-	return post.NewTopic(post.Chart, "care "+record.KeyOf(patient.Key))
+	return ofChart(post.Chart, patient).Facet(1)
+}
+
+func ofChart(class post.Class, patient event.Entity) post.Topic {
+	return post.NewTopic(class, "chart "+record.KeyOf(patient.Key))
 }
 
 // Of gives a write's topics, each once. A write on no patient and no unit has none.
@@ -81,17 +90,21 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 	if kind == record.KindVitals && isUrgent(e) {
 		return []post.Topic{Observations(patient), urgentVitals(patient)}
 	}
-	if record.Observation(kind) {
-		return []post.Topic{Observations(patient)}
+	var topics []post.Topic
+	switch kinds.Of(kind).Send {
+	case kinds.Readers:
+		topics = append(topics, Observations(patient))
+	case kinds.Doses:
+		topics = append(topics, Doses(patient))
+	case kinds.Ward:
+		topics = append(topics, otherCare(patient))
+	case kinds.Everyone:
+		topics = append(topics, otherCare(patient), Patients)
 	}
-	if kind == record.KindDose {
-		return []post.Topic{Doses(patient)}
+	if (kind == record.KindTask || kind == record.KindLabs || kind == record.KindXRay) && tasks.OfRequest(record.Draft(kind, e.Body)) {
+		topics = append(topics, Requests)
 	}
-	topics := []post.Topic{otherCare(patient)}
-	switch kind {
-	case record.KindRegister, record.KindDischarge, record.KindMerge, record.KindSplit, record.KindCorrection, record.KindFiling:
-		topics = append(topics, Patients)
-	case record.KindTriage:
+	if kind == record.KindTriage {
 		topics = append(topics, TriagesBy(e.ID.Phone))
 	}
 	if kind == record.KindRegister || kind == record.KindMove {

@@ -23,6 +23,9 @@ var plainLetters = strings.NewReplacer(
 // Fold gives the form in which names are compared: without case, accents, vowel points or variant letters, and with
 // every script's digits as 0 to 9.
 func Fold(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII || r == '\'' || r == '`' }) { // as most are
+		return strings.ToLower(text)
+	}
 	return plainLetters.Replace(strings.Map(foldRune, norm.NFKD.String(text)))
 }
 

@@ -11,6 +11,14 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 // that end in a carriage return alone, and took them for part of a comment.
 func MayBeUnchecked(text string) bool { return strings.Count(text, "\r") > strings.Count(text, "\r\n") }
 
+// Cells divides a line of a table at its bars. It adds empty cells until there are at least so many.
+func Cells(line string, least int) (cells []string) {
+	for cell := range strings.SplitSeq(line, "|") {
+		cells = append(cells, strings.TrimSpace(cell))
+	}
+	return append(cells, make([]string, max(least-len(cells), 0))...)
+}
+
 // TableLines yields the lines of one of a site's tables that are neither blank nor comments, each with its number.
 func TableLines(text string) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {

@@ -17,7 +17,7 @@ import (
 // keeps some of the site's log, which it cannot read.
 
 const (
-	accessPrefix = "plog"
+	accessPrefix = access.UnsentPrefix
 	// Segments of the log take at most one part in so many of the budget.
 	accessLogShare = 25
 	// bytesInAccess is allowed for each of the phone's own entries.
@@ -66,6 +66,13 @@ func (p *Phone) LogAccess(now clock.Now, action access.Action, chart event.Entit
 func (p *Phone) LogReading(now clock.Now, action access.Action, chart event.Entity, detail string) {
 	if e := p.accessEntry(now, p.User(), action, chart, detail); !p.accessLog.repeats.IsRepeat(e) {
 		p.storeAccess(e.ToTheMinute())
+	}
+}
+
+// LogAtMirror notes an access to a mirror's copy, unless it is routine and was made lately. It goes to the leader as a phone's does.
+func (p *Phone) LogAtMirror(e access.Entry, routine bool) {
+	if e = e.Bounded(); !routine || !p.accessLog.repeats.IsRepeat(e) {
+		p.storeAccess(e)
 	}
 }
 

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/format/roster"
@@ -13,6 +14,8 @@ import (
 
 const (
 	acquaintancesKey = "pacquaintances"
+	// firstDaysKey has the time, by the phone's own clock, until which it goes on learning of the site's first phones.
+	firstDaysKey = "pfirstdays"
 	// An enrolment becomes long known after one or two of these. That is sooner than roster.SeniorAfter, so a phone that is
 	// in use counts every agreement that a server does.
 	acquaintEvery = 24 * time.Hour
@@ -26,7 +29,7 @@ type rosterNote struct {
 }
 
 // acquaintances is the phone's last two notes. The first is made once the phone is enrolled and the site has begun work,
-// and counts as old at once.
+// and counts as old at once. If the site had under three phones then, it is made again as the rest of the first ones join.
 type acquaintances struct {
 	_           struct{} `cbor:",toarray"`
 	Old, Recent rosterNote
@@ -51,7 +54,20 @@ func (p *Phone) tendAcquaintances(now clock.Now) {
 	case p.mirror != nil || p.id.Token != nil || p.id.retired || p.durability.noRoom || !p.roster.Begun():
 		return
 	case a == nil:
+		if !p.roster.Founded(nil) && p.self().Early {
+			p.firstDaysUntil = now.Wall + roster.SeniorAfter.Milliseconds()
+			p.store.Put(firstDaysKey, pack.Record(p.firstDaysUntil))
+		}
 		p.acquaintances = &acquaintances{Old: p.noteRoster(p.SiteTime(now)), Recent: p.noteRoster(p.SiteTime(now)), RecentAt: now.Wall}
+	case p.firstDaysUntil != 0 && (now.Wall >= p.firstDaysUntil || a.RecentAt-now.Wall >= acquaintEvery.Milliseconds()):
+		p.endFirstDays()
+		return
+	case p.firstDaysUntil != 0 && !slices.Equal(a.Old.Records, p.roster.Vector()):
+		a.Old, a.Recent = p.noteRoster(p.SiteTime(now)), p.noteRoster(p.SiteTime(now))
+		if p.roster.Founded(nil) {
+			p.endFirstDays()
+		}
+		_ = p.LearnRoster(nil) // more agreements may count now; with no pieces, it cannot fail
 	case now.Wall-a.RecentAt >= acquaintEvery.Milliseconds():
 		*a = acquaintances{Old: a.Recent, Recent: p.noteRoster(p.SiteTime(now)), RecentAt: now.Wall}
 		_ = p.LearnRoster(nil) // more agreements may count now; with no pieces, it cannot fail
@@ -61,4 +77,9 @@ func (p *Phone) tendAcquaintances(now clock.Now) {
 		return
 	}
 	p.store.Put(acquaintancesKey, pack.Record(p.acquaintances))
+}
+
+func (p *Phone) endFirstDays() {
+	p.firstDaysUntil = 0
+	p.store.Delete(firstDaysKey)
 }

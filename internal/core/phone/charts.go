@@ -12,15 +12,19 @@ type Chart struct {
 	wire.Chart
 	Entries []event.Entry // in history order; Body is nil where one is known to be missing
 	Batched bool          // it answers an AskCharts
+	Urgent  bool          // and that was urgent
 	Seconds []event.Entry // later stamps of events that were stamped twice
 }
 
 // asking is what a link has asked the server of charts in use, in one term.
 type asking struct {
-	list, charts bool          // an answer is awaited
-	answer       *wire.List    // until the host takes it
-	stamped      *wire.Stamped // likewise
-	roll         *wire.Roll    // likewise
+	list    bool          // an answer is awaited
+	batches int           // how many answers to AskCharts are
+	answer  *wire.List    // until the host takes it
+	stamped *wire.Stamped // likewise
+	news    []*wire.News  // likewise
+	// These say that an AskNews is on its way, or that its answer has yet to be taken.
+	urgentNews, otherNews bool
 }
 
 // Awaiting reports whether a list, and whether a batch of charts, has been asked for and has not come.
@@ -28,10 +32,10 @@ func (p *Phone) Awaiting() (list, charts bool) {
 	if p.link == nil {
 		return false, false
 	}
-	return p.link.asking.list, p.link.asking.charts
+	return p.link.asking.list, p.link.asking.batches > 0
 }
 
-// Ask sends a wire.AskChart, AskCharts, AskList, AskStamped or AskRoll. Charts come in a later Output, and the rest from TakeList, TakeStamped and TakeRoll.
+// Ask sends a wire.AskChart, AskCharts, AskList or AskStamped. Charts come in a later Output, and the rest from TakeList and TakeStamped.
 // With no server it does nothing.
 func (p *Phone) Ask(request wire.Message) {
 	l := p.link
@@ -42,7 +46,7 @@ func (p *Phone) Ask(request wire.Message) {
 	case *wire.AskList:
 		l.asking.list = true
 	case *wire.AskCharts:
-		l.asking.charts = true
+		l.asking.batches++
 	}
 	p.send(request)
 }
@@ -64,12 +68,38 @@ func (p *Phone) TakeStamped() (answer *wire.Stamped) {
 	return answer
 }
 
-// TakeRoll gives the server's last answer to an AskRoll, once, if it has some number.
-func (p *Phone) TakeRoll(number uint64) (answer *wire.Roll) {
-	if p.link != nil && p.link.asking.roll != nil && p.link.asking.roll.Number == number {
-		answer, p.link.asking.roll = p.link.asking.roll, nil
+// AskNews sends a request, unless there is no server or the last of its sort has yet to be answered and taken.
+func (p *Phone) AskNews(m *wire.AskNews) {
+	if l := p.link; l != nil && l.term != 0 && !*l.asking.awaitsNews(m.Urgent) {
+		*l.asking.awaitsNews(m.Urgent) = true
+		p.send(m)
 	}
-	return answer
+}
+
+func (a *asking) awaitsNews(urgent bool) *bool {
+	if urgent {
+		return &a.urgentNews
+	}
+	return &a.otherNews
+}
+
+// TakeNews gives the server's answers to AskNews, once.
+func (p *Phone) TakeNews() (answers []*wire.News) {
+	if p.link == nil {
+		return nil
+	}
+	a := &p.link.asking
+	answers, a.news = a.news, nil
+	for _, m := range answers {
+		*a.awaitsNews(m.Urgent) = false
+	}
+	return answers
+}
+
+func (p *Phone) onNews(m *wire.News) {
+	if a := &p.link.asking; m.Term == p.link.term && *a.awaitsNews(m.Urgent) {
+		a.news = append(a.news, m)
+	}
 }
 
 func (p *Phone) onList(m *wire.List) {
@@ -81,16 +111,17 @@ func (p *Phone) onList(m *wire.List) {
 }
 
 func (p *Phone) onCharts(m *wire.Charts) error {
-	p.link.asking.charts = false
+	p.link.asking.batches = max(p.link.asking.batches-1, 0)
 	for i := range m.Charts {
-		if err := p.onChart(&m.Charts[i], true); err != nil {
+		if err := p.onChart(&m.Charts[i], m); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *Phone) onChart(m *wire.Chart, batched bool) error {
+// onChart is given the batch that a chart came in, if any.
+func (p *Phone) onChart(m *wire.Chart, batch *wire.Charts) error {
 	entries, err := m.Entries()
 	if err != nil {
 		return err
@@ -100,6 +131,8 @@ func (p *Phone) onChart(m *wire.Chart, batched bool) error {
 		return event.ErrMalformed
 	}
 	history := len(entries) - m.Seconds
-	p.out.Charts = append(p.out.Charts, Chart{Chart: *m, Batched: batched, Entries: entries[:history:history], Seconds: entries[history:]})
+	p.out.Charts = append(p.out.Charts, Chart{
+		Chart: *m, Batched: batch != nil, Urgent: batch != nil && batch.Urgent, Entries: entries[:history:history], Seconds: entries[history:],
+	})
 	return nil
 }

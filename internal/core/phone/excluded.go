@@ -10,7 +10,6 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
 )
 
@@ -19,8 +18,6 @@ const (
 	excludedBytes = 512 << 10
 	// maxMarks keeps a report within a message. The rest are listed as the first are released.
 	maxMarks = 32768
-	// Dockets take no more than one part in so many of the budget, so that new writes can still become safe.
-	docketsPart = 2
 )
 
 func (p *Phone) mergeRoster(pieces []roster.Piece) error {
@@ -107,19 +104,4 @@ func (p *Phone) onDropExcluded(m *wire.DropExcluded) {
 	}
 	p.runStore.DeleteWithheld(m.Marks)
 	p.reportSoon()
-}
-
-func (p *Phone) onKeepDocket(m *wire.KeepDocket) error {
-	if !run.IsDocket(m.Run.Seal.Span()) {
-		return errors.New("a docket with positions of the history")
-	}
-	if err := m.Run.Checkable().Verify(roster.EverSealed{Roster: p.roster}); err != nil {
-		return err
-	}
-	room := min(p.free(event.Span{}), p.cfg.Budget/docketsPart-p.runStore.DocketBytes())
-	if !p.id.retired && int64(len(pack.Encode(m.Run))) <= room {
-		p.runStore.AddWithheld(m.Run)
-		p.reportSoon()
-	}
-	return nil
 }

@@ -16,11 +16,15 @@ func (p *Phone) fieldsOf(w event.Write, now clock.Now) event.Fields {
 		}
 	}
 	// Every reader knows that an author has seen the earlier writes of its own boot.
-	w.Basis.Unstamped = slices.DeleteFunc(slices.Clone(w.Basis.Unstamped), func(id event.ID) bool { return id.OfBoot() == p.outbox.next.OfBoot() })
+	own := func(id event.ID) bool { return id.OfBoot() == p.outbox.next.OfBoot() }
+	w.Basis.Unstamped = slices.DeleteFunc(slices.Clone(w.Basis.Unstamped), own)
+	w.Basis.Latest = slices.DeleteFunc(slices.Clone(w.Basis.Latest), own)
 	flags := w.Circumstances() | p.clockDoubts(now) | p.signInFlags(w.Body)
 	switch {
 	case !served && p.mesh.InTouch():
 		flags |= event.NoServer | event.InTouch
+	case !served:
+		flags |= event.NoServer
 	case slices.ContainsFunc(w.Basis.Unstamped, func(id event.ID) bool { return slices.Contains(w.Replaces, id) }):
 		flags |= event.NamesUnstamped
 	}

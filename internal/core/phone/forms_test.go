@@ -42,16 +42,29 @@ func TestAFormCountsOnceHoweverManyFollowIt(t *testing.T) {
 	}
 }
 
-func TestAWriteThatIsSafeTwiceTakesOnePlaceAmongTheForms(t *testing.T) {
-	st := memstore.New()
-	o := bootOutbox(t, st, 1)
-	w := o.byID[o.add(write, "form").ID]
-	record, _ := st.Get(w.key())
-	makeSafe(o, w.id)
-	st.Put(w.key(), record) // as when a power cut undoes the delete
-	o = bootOutbox(t, st, 2)
-	if makeSafe(o, w.id); len(o.forms.forms) != 1 {
-		t.Fatalf("one form is remembered %d times", len(o.forms.forms))
+func TestASafeWriteStaysSafeWhateverAPowerCutUndoes(t *testing.T) {
+	for seed := range uint64(200) {
+		st := memstore.New()
+		o := bootOutbox(t, st, 1)
+		w, unsaved := o.byID[o.add(write, "form").ID], o.add(write, "").ID
+		o.setState(w, event.Stamped, event.Position{Term: event.NewTerm(2, 0), Seq: 1})
+		o.saveReceipt([]*pending{w})
+		storetest.Must(t, st.Sync())
+		safe := o.release(event.Spans{w.position.Span()})[0]
+		told := seed%2 == 0
+		if told {
+			storetest.Must(t, st.Sync())
+		}
+		st.Crash(rand.New(rand.NewPCG(seed, 1)))
+		o = bootOutbox(t, st, 2)
+		if back := o.byID[w.id] != nil; back && (told || o.safe.earlier.IDs.Has(w.id)) || o.byID[unsaved] == nil {
+			t.Fatalf("seed %d: the outbox has %v", seed, o.ids)
+		} else if back {
+			o.release(event.Spans{safe.Position.Span()})
+		}
+		if expectRecorded(t, o, "form", safe); len(o.forms.forms) != 1 {
+			t.Fatalf("seed %d: one form is remembered %d times", seed, len(o.forms.forms))
+		}
 	}
 }
 

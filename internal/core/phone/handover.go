@@ -20,7 +20,13 @@ func (p *Phone) SignReferral(message []byte) trust.Signature {
 }
 
 // UnreadableWrites counts those of the outbox that the disk cannot give.
-func (p *Phone) UnreadableWrites() int { return p.outbox.unreadable() }
+// A newest write that is damaged counts too, since nothing else in a file of the phone's shows that it was made.
+func (p *Phone) UnreadableWrites() int {
+	if p.outbox.lostNewest() {
+		return 1
+	}
+	return p.outbox.unreadable()
+}
 
 // Checkpoints is the newest of each server.
 func (p *Phone) Checkpoints() []checkpoint.Issue { return p.checkpoints.Read(p.checkpoints.Names()) }

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -16,37 +15,6 @@ func (p *Phone) sendVoids() {
 	for _, m := range wire.VoidsOf(void) {
 		p.send(m)
 	}
-}
-
-// copyHeld takes what a leader says of the events that it holds for review. They are stored as the leader stores them.
-func (p *Phone) copyHeld(m wire.Message) error {
-	if p.mirror == nil {
-		return fmt.Errorf("a %T is only for a mirror", m)
-	}
-	switch m := m.(type) {
-	case *wire.Voids:
-		for _, stamp := range m.Stamps {
-			if !held.HasVoid(p.store, stamp.At, stamp.ID) {
-				held.PutVoid(p.store, stamp.At, stamp.ID)
-			}
-		}
-	case *wire.HeldIDs:
-		p.send(&wire.HeldIDs{IDs: slices.DeleteFunc(m.IDs, p.hasHeld)})
-	case *wire.HeldEvents:
-		events, err := m.Batch.Events()
-		for i := range events {
-			if !p.hasHeld(events[i].ID) {
-				held.Put(p.store, &events[i])
-			}
-		}
-		return err
-	}
-	return nil
-}
-
-func (p *Phone) hasHeld(id event.ID) bool {
-	_, err := held.Read(p.store, held.Key(id))
-	return err == nil
 }
 
 // nextHeld is a mirror's outbox: the next of the events that it holds for review, and has not sent on this link.

@@ -34,7 +34,11 @@ type savedWrite struct {
 func (o *outbox) noteSaved(w *pending) {
 	s := &o.saved
 	s.newest = later(s.newest, w.position)
-	switch e, err := o.event(w); {
+	e, err := o.event(w)
+	if err == nil {
+		o.unspread.add(e, w.position)
+	}
+	switch {
 	case err == nil && w.bodySize <= post.MaxBytes:
 		s.writes = append(s.writes, savedWrite{event: e, position: w.position})
 		s.bytes += len(e.Body) + savedOverhead
@@ -47,12 +51,13 @@ func (o *outbox) noteSaved(w *pending) {
 }
 
 // expire drops the writes that a server has had long enough to pass on. It is called while the phone has one.
-// The time runs from when a write was saved, which may be long after it was made.
-func (s *lastSaved) expire(now time.Duration) {
+// The time runs from when a write was saved, which may be long after it was made. It is over only once the server has
+// been heard after that: a phone that wakes from a pause still has its link, though the server may have died meanwhile.
+func (s *lastSaved) expire(now, serverHeard time.Duration) {
 	for i := len(s.writes) - 1; i >= 0 && s.writes[i].until == 0; i-- {
 		s.writes[i].until = now + savedNewsFor
 	}
-	for len(s.writes) > 0 && now > s.writes[0].until {
+	for len(s.writes) > 0 && serverHeard > s.writes[0].until {
 		s.dropOldest()
 	}
 }

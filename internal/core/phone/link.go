@@ -57,17 +57,18 @@ type link struct {
 	fromPeers    roster.Vector      // the records that other phones have brought, and that the server may lack
 	peersTerm    event.Term         // the highest term when they last brought any
 	carriedTold  int                // the version of the carried writes that the server was last told of, or zero
-	carriedKeys  []stretch.Key      // of the locked ones, as the server has opened them
-	listening    wire.Listening     // as it was last sent
-	timingBegan  time.Duration      // when the first of a pair of wire.Timing came
+	relistAt     time.Duration      // it is not told again before then
+	release      release
+	carriedKeys  []stretch.Key  // of the locked ones, as the server has opened them
+	listening    wire.Listening // as it was last sent
+	timingBegan  time.Duration  // when the first of a pair of wire.Timing came
 	kitTold      kitStance
 	syncing      bool
 	asking       asking
 	access       accessLink
 	echo         echo
 	pocket       pocketLink
-	presence     wire.Presence // as it was last sent
-	farewell     bool          // the server has answered the last of those
+	relay        relayLink
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -90,6 +91,9 @@ func (p *Phone) hangUp(why error) {
 	if p.link != nil {
 		p.begun.keep(p.link.downloads)
 	}
+	if p.link != nil && p.link.welcomed {
+		p.mesh.View().Disconnected()
+	}
 	p.link = nil
 	p.rehearsal = nil
 	p.out.Send = nil
@@ -103,7 +107,7 @@ func (p *Phone) Receive(now clock.Now, data []byte) {
 		return
 	}
 	m, err := wire.Decode(data)
-	if err == nil && (p.onRehearsal(now, m) || l.onEcho(now, m)) {
+	if err == nil && (p.onRehearsal(now, m) || l.onEcho(now, m) || p.onPosts(now, m)) {
 		return
 	}
 	if err == nil {
@@ -218,7 +222,8 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 		p.id.save(p.store)
 	}
 	l.hushed = m.Hush
-	l.echo = echo{got: now.Mono, returned: now.Mono}
+	l.news.Rebuilding = l.news.Rebuilding || m.Hush // a ping ends the hush, and so brings later news
+	l.echo = echo{got: now.Mono, returned: now.Mono, leastApart: now.Mono}
 	l.batch = nil
 	clear(l.downloads)
 	l.asking = asking{}
@@ -238,14 +243,19 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	l.waiting = len(p.outbox.queue) > 0
 	l.unanswered = 0
 	l.syncing = false
+	if p.savesData { // it has been sent nothing since its last link or term ended, and this link may not last
+		p.Sync(now)
+	}
 	l.reportDue = true
-	p.reportPresence()
+	l.relay = relayLink{}
+	p.exchangeTables(now)
 	p.passOnRoster()
 	p.offerRivalKeys()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
-	p.reportCarried() // ahead of the report, on which the phone may be taken as heard
+	p.link.relistAt = 0
+	p.reportCarried(now) // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
 	return nil
 }
@@ -255,12 +265,11 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Ping:
 		p.link.news = *m
 		p.link.hushed = m.Hush
+		p.outbox.unspread.follow(m.Widespread)
 		p.link.ponged = true
 		p.link.pocket.newsAt = now.Mono
-	case *wire.Presence:
-		p.link.farewell = *m == p.link.presence
-	case *wire.Visitors:
-		p.onVisitors(m)
+	case *wire.Table, *wire.Calls, *wire.Confirmed, *wire.Goodbye:
+		return p.fromRelay(now, m)
 	case *wire.Ask:
 		p.onAsk(now, m)
 	case *wire.AskSymbols:
@@ -275,10 +284,20 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onAskDirectory(now, m)
 	case *wire.AskOutbox:
 		p.onAskOutbox(now, m)
+	case *wire.AskBlob:
+		p.onAskBlob(now, m)
+	case *wire.SyncSoon:
+		p.onSyncSoon()
+	case *wire.KeptElsewhere:
+		p.onKeptElsewhere(m)
 	case *wire.AskCarried:
 		return p.onAskCarried(now, m)
+	case *wire.AskWitness:
+		return p.onAskWitness(now, m)
 	case *wire.DropCarried:
 		return p.onDropCarried(m)
+	case *wire.ProvedCarried:
+		p.onProvedCarried(m)
 	case *wire.AskAccesses, *wire.AccessesSafe, *wire.AskLog, *wire.LogSegments:
 		p.onAccessLog(m)
 	case *wire.Unlock:
@@ -333,10 +352,9 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return p.onKeepRemnants(m)
 	case *wire.Safe:
 		p.onSafe(m)
+		p.outbox.unspread.follow(m.Widespread)
 	case *wire.SetAside:
 		p.onSetAside(m)
-	case *wire.KeepDocket:
-		return p.onKeepDocket(m)
 	case *wire.Directory:
 		p.onDirectory(m)
 	case *wire.Plan:
@@ -351,20 +369,18 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
-	case *wire.Voids, *wire.HeldIDs, *wire.HeldEvents:
-		return p.copyHeld(m)
 	case *wire.SiteStanding:
 		return p.onSiteStanding(m)
 	case *wire.Synced:
 		p.onSynced(now, m)
 	case *wire.Chart:
-		return p.onChart(m, false)
+		return p.onChart(m, nil)
 	case *wire.Charts:
 		return p.onCharts(m)
 	case *wire.List:
 		p.onList(m)
-	case *wire.Roll:
-		p.link.asking.roll = m
+	case *wire.News:
+		p.onNews(m)
 	case *wire.Stamped:
 		p.link.asking.stamped = m
 	default:

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/stretch"
@@ -27,6 +27,7 @@ type pending struct {
 	id       event.ID
 	number   uint64 // counts the writes of this disk
 	time     int64  // the event's
+	content  uint64 // the event's ContentSum
 	state    event.State
 	position event.Position
 	reason   string // why it was refused
@@ -38,11 +39,12 @@ type pending struct {
 	size, bodySize int32    // the bytes of its record on disk, and of its body
 	form           formHash // zero if it came with no form
 
+	detached  bool // its body is a blob
 	dismissed bool
 	sent      bool // on this connection, in this term
 	awaited   bool // it was sent, and is counted among the link's unanswered writes
 	tried     bool // it may have reached some server
-	hasRival  bool // a server may have another write under its id, so a receipt by id alone proves nothing
+	hasRival  bool // a server may have another write under its id, so it is sent, and never just listed
 }
 
 func (w *pending) notice() Notice {
@@ -70,12 +72,13 @@ type outbox struct {
 	link     event.ID // the newest write before this boot, which this boot's events name as their After
 	latest   latestBoots
 	saved    lastSaved
+	unspread unspread
 	topicsOf func(*event.Event) []post.Topic
 	released trace    // what is stored under lastKey
 	receipts uint64   // the number of the newest stored receipt
 	next     event.ID // of the next write
 	bytes    int64    // on disk
-	// waiting is the bytes of large bodies that wait for room on other phones, which may take weeks. They are not
+	// waiting is the bytes of pictures, and of other large bodies that wait for room on other phones, which may take weeks. They are not
 	// set against the phone's room, or they would squeeze out its shares of everything else.
 	waiting      int64
 	stampedBytes int64 // of the other writes that have a receipt
@@ -101,15 +104,18 @@ func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}
 	keys := slices.Sorted(maps.Keys(st.List()))
 	o.loadWrites(keys)
+	o.recallNewest()
 	o.link = o.last.ID
 	o.allowForUnread()
 	if len(o.unread) > 0 && !cfg.LeaveUnreadableWrites {
 		return nil, o.unread[0]
 	}
 	o.loadReceipts(keys)
-	o.unsend()
 	o.openForms()
 	o.adoptOldForms(keys)
+	o.safe = loadSafeWrites(st, o.saved.newest)
+	o.finishReleases()
+	o.unsend()
 	o.dropSpentHeaders(keys)
 	return o, nil
 }
@@ -143,6 +149,7 @@ func (o *outbox) noteForm(w *pending) {
 // add records an event, which came with a form unless the token is empty.
 func (o *outbox) add(e event.Event, token string) Notice {
 	e.ID = o.next
+	e.Detach()
 	if e.ID.Counter == 1 || o.mayBeOvertaken() || o.unreadable() > 0 {
 		e.After = o.link
 	}
@@ -152,6 +159,7 @@ func (o *outbox) add(e event.Event, token string) Notice {
 	w.size += o.putHeader(w, &e)
 	o.noteForm(w) // last, so that only damage, and no power cut, leaves a form without its write
 	o.track(w)
+	o.saveNewest()
 	o.cache.add(w, &e)
 	if o.latest.Wrote != e.ID.Boot {
 		o.latest.Wrote = e.ID.Boot
@@ -162,7 +170,7 @@ func (o *outbox) add(e event.Event, token string) Notice {
 }
 
 func newPending(e *event.Event, number uint64, token string) *pending {
-	w := &pending{id: e.ID, number: number, time: e.Time, state: event.Local, bodySize: int32(len(e.Body))}
+	w := &pending{id: e.ID, number: number, time: e.Time, content: e.ContentSum(), state: event.Local, bodySize: int32(len(e.Body)), detached: e.Detached()}
 	if token != "" {
 		w.form = hashOfForm(token)
 	}
@@ -205,7 +213,7 @@ func (o *outbox) drop(w *pending) {
 func (o *outbox) weigh(w *pending, sign int64) {
 	size := sign * int64(w.size)
 	o.bytes += size
-	if w.state == event.Stamped && w.bodySize >= run.LargeBody {
+	if w.detached || w.state == event.Stamped && w.bodySize >= run.LargeBody {
 		o.waiting += size
 	} else if w.state == event.Stamped {
 		o.stampedBytes += size
@@ -248,6 +256,22 @@ func (o *outbox) release(safe event.Spans) (notices []Notice) {
 		notices = append(notices, w.notice())
 	}
 	return notices
+}
+
+// finishReleases drops again the safe writes whose deletion a crash has undone. They would otherwise read as unsaved, and
+// might never be copied: a holder that has locked one with others can vouch only for them all.
+func (o *outbox) finishReleases() {
+	for _, w := range slices.Collect(o.writes.all()) {
+		if !o.safe.earlier.IDs.Has(w.id) {
+			continue
+		}
+		o.drop(w)
+		if w.state == event.Stamped { // or its receipt has been deleted, which came after its form was noted
+			w.state = event.Safe
+			o.noteForm(w)
+		}
+		o.erase(w)
+	}
 }
 
 // noteReleased brings the stored trace up to date for some writes that are leaving. It names the newest that has left:

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -82,13 +83,24 @@ func TestABacklogOfPhotosIsNotKeptInMemory(t *testing.T) {
 }
 
 func TestABootIsNotLinkedToAWriteThatThePowerCutTook(t *testing.T) {
-	st := memstore.New()
-	o := bootOutbox(t, st, 1)
-	kept, taken := o.add(write, "").ID, o.add(write, "").ID
-	makeSafe(o, kept)
-	st.Delete(o.byID[taken].key())
-	if link := bootOutbox(t, st, 2).link; link != kept {
-		t.Fatalf("the link is to %s, and not %s", link, kept)
+	cutBetween := false
+	for seed := range uint64(100) {
+		st := memstore.New()
+		o := bootOutbox(t, st, 1)
+		first := o.add(write, "").ID
+		storetest.Must(t, st.Sync())
+		want := o.add(write, "").ID
+		makeSafe(o, first)
+		st.Crash(rand.New(rand.NewPCG(seed, 0)))
+		if o = bootOutbox(t, st, 2); o.byID[want] == nil {
+			want, cutBetween = first, true
+		}
+		if o.link != want || o.lostNewest() {
+			t.Fatalf("seed %d: the link is to %s, and not %s, or the newest is called lost (%v)", seed, o.link, want, o.lostNewest())
+		}
+	}
+	if !cutBetween {
+		t.Fatal("no power cut took the second write")
 	}
 }
 

@@ -187,10 +187,10 @@ func (p *Phone) readWrite(w *pending) (_ event.Event, ok bool) {
 	o.drop(w)
 	if errors.Is(err, store.ErrUnreadable) {
 		o.suspended = append(o.suspended, w)
-		p.reportSoon()
 	} else {
 		p.out.Damaged = append(p.out.Damaged, w.id)
 	}
+	p.reportSoon()
 	p.noteDamage(fmt.Sprintf("the write %s of the outbox cannot be sent: %v", w.id, err))
 	return e, false
 }

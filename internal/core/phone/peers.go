@@ -3,14 +3,14 @@ package phone
 import (
 	"time"
 
-	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
-// This file joins the phone to package mesh, which copies its writes to other phones while it has no server.
+// This file joins the phone to package mesh, which copies its writes to other phones when no server will make them safe soon.
 
 // A server that has not answered a ping for this long, beyond what is usual on its link, may be gone. The phone starts to
 // copy to its peers then, well before it would hang up.
@@ -28,9 +28,10 @@ func (p *Phone) openMesh() {
 		last := held[len(held)-1].Last() // releases up to 0.6.0 stored no position
 		o.saved = lastSaved{before: last, newest: last}
 	}
+	p.openTable()
 	p.mesh = mesh.New(mesh.Config{
 		Site: p.id.Site, Secret: p.id.Secret, Boot: p.outbox.next.Boot, Roster: p.roster, Store: p.store, Carried: p.carried,
-		Phone: meshed{p}, Random: p.cfg.Random,
+		Phone: meshed{p}, History: meshed{p}, Table: p.heard, Random: p.cfg.Random, SyncPeriod: p.cfg.SyncPeriod, Spreading: spreading{meshed{p}},
 	})
 	p.outbox.topicsOf = p.mesh.View().TopicsOf
 }
@@ -39,20 +40,24 @@ func (p *Phone) drainMesh(now clock.Now) {
 	self, listed := p.roster.Member(p.outbox.next.Phone)
 	revoked := self.Revoked || p.link != nil && p.link.revoked
 	if p.served(now) && p.link.term != 0 { // a server that only shakes hands passes nothing on
-		p.outbox.saved.expire(now.Mono + now.Skipped)
+		p.outbox.saved.expire(now.Mono+now.Skipped, p.link.heard+now.Skipped)
 	}
 	if p.served(now) {
 		p.noteSettled(now)
 	}
+	p.tendTable(now)
 	var copied stretch.Ranges
 	p.out.Peers, copied = p.mesh.Drain(now, mesh.Situation{
-		Served:  p.served(now),
-		Joining: p.joining(now),
-		InRound: p.inRound(),
-		Halted:  !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
+		Served:   p.served(now),
+		Joining:  p.joining(now),
+		Routine:  p.served(now) && p.link.term != 0 && !p.link.news.Rebuilding,
+		Stalled:  p.stalledWrites(now),
+		InRound:  p.inRound(),
+		SiteTime: p.SiteTime(now),
+		Halted:   !listed || revoked || p.id.Token != nil || p.id.retired || p.durability.noRoom,
 	})
 	for id := range copied.All() {
-		if p.outbox.isLocal(id) {
+		if w := p.outbox.byID[id]; w != nil && (w.state == event.Local || w.state == event.Stamped) {
 			p.out.Notices = append(p.out.Notices, Notice{ID: id, State: event.Copied})
 		}
 	}

@@ -10,9 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/core/carry"
-	"lifeboat/internal/core/mesh"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
+	"lifeboat/internal/core/relay/heard"
+	"lifeboat/internal/core/relay/mesh"
+	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
@@ -29,20 +30,25 @@ import (
 
 // Defaults.
 const (
-	DefaultBudget     = 64_000_000
+	DefaultBudget     = 64_000_000 // see BudgetFor
 	DefaultSyncPeriod = 5 * time.Minute
 	mirrorSyncPeriod  = 3 * time.Second
-	// idleSyncPeriod is that of a mirror which saves data, while nothing changes. New entries are sent to it unasked.
+	// idleSyncPeriod is that of a mirror which saves data, while nothing changes. Its server sends it what is new, or wire.SyncSoon.
 	idleSyncPeriod = 2 * time.Minute
 )
 
 // Config is a phone's policy. The zero value is the default.
 type Config struct {
-	Budget     int64 // all bytes on disk; writes that are not yet safe may pass it
-	SyncPeriod time.Duration
-	SyncJitter time.Duration
-	MaxAge     time.Duration // older bodies are dropped, unless they are the phone's duty
-	Scope      Scope         // so are those of other charts; nil keeps the whole site
+	Budget int64 // all bytes on disk; writes that are not yet safe may pass it
+	// LeastBudget is how far the budget may fall when the storage refuses a write. With none, it does not fall.
+	LeastBudget int64
+	SyncPeriod  time.Duration
+	SyncJitter  time.Duration
+	MaxAge      time.Duration // older bodies are dropped, unless they are the phone's duty
+	Scope       Scope         // so are those of other charts; nil keeps the whole site
+	// Strict has the phone apply those two at once to the newest records too. It then holds less, but a raid can take a day's
+	// records. Tests set it to leave few copies. See journal/spreading.md.
+	Strict bool
 	// KeepAll has the phone keep every page readable, in place of shares. That is for one that is locked away. A phone
 	// with no KeepAll, MaxAge or Scope keeps the last day readable, within a sixth of its budget.
 	KeepAll bool
@@ -92,6 +98,8 @@ type Phone struct {
 	id          identity
 	mirror      *trust.Cert
 	savesData   bool // see SaveData
+	batteryLow  bool
+	kept        keptElsewhere
 	state       state
 	roster      *roster.Roster
 	runStore    *runstore.Store
@@ -100,12 +108,13 @@ type Phone struct {
 	checkpoints *checkpoint.Store
 	outbox      *outbox
 	mesh        *mesh.Mesh
-	carried     *carry.Store
+	newWrites   newWrites
+	carried     *stretchstore.Store
 	lockedAt    int64 // when the carried writes were last looked over for old ones, by the wall clock
 	charts      *charts
 	remnants    remnants
 	settled     settled
-	visitors    []wire.Visitors
+	heard       *heard.Table
 	recall      recall
 	accessLog   accessLog
 	role        role
@@ -118,8 +127,9 @@ type Phone struct {
 
 	siteStanding *wire.SiteStanding // a mirror's
 
-	agreed        *trust.KitCode // see KitAgreed
-	acquaintances *acquaintances // nil until the first note is made
+	agreed         *trust.KitCode // see KitAgreed
+	acquaintances  *acquaintances // nil until the first note is made
+	firstDaysUntil int64          // see firstDaysKey; zero once they are over
 
 	siteClock  siteClock
 	clockWatch clockWatch
@@ -127,6 +137,7 @@ type Phone struct {
 	keptAt     time.Duration // what fenceHeard was when the phone was last sent copies to keep, or zero
 	schedule   schedule
 	pruning    pruning
+	ceiling    ceiling
 	purging    purging
 	faults     faults
 	reads      readPace
@@ -190,7 +201,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	}
 	p.loadAnchored()
 	p.loadSettled()
-	p.carried = carry.Open(st)
+	p.carried = stretchstore.Open(st)
 	p.accessLog = openAccessLog(st)
 	p.charts = openCharts(st)
 	p.remnants = openRemnants(st)
@@ -210,21 +221,23 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.siteClock = loadSiteClock(st)
 	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
 	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh
+	_ = pack.Load(st, firstDaysKey, &p.firstDaysUntil)    // few phones have one
+	if cfg.LeastBudget > 0 {
+		_ = pack.Load(st, ceilingKey, &p.ceiling) // few phones have one
+	}
 	p.startBoot(next.Boot)
 	if cfg.CopiedWhileRunning {
 		p.disownLastBoot()
 	}
 	p.withholdExcluded()
 	p.openMesh()
-	p.loadVisitors()
-	p.outbox.safe = loadSafeWrites(st, p.outbox.saved.newest)
 	return p, nil
 }
 
 // neededAtBoot picks the records without which a phone must not start. Runs, shares, carried writes and the directory
 // are read when they are wanted, and a server sends a checkpoint again. For the outbox, see Config.LeaveUnreadableWrites.
 func neededAtBoot(key string) bool {
-	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !carry.IsKey(key) && !access.IsKey(key) &&
+	return !runstore.IsKey(key) && !directory.IsKey(key) && !checkpoint.IsKey(key) && !share.IsKey(key) && !stretchstore.IsKey(key) && !access.IsKey(key) &&
 		!strings.HasPrefix(key, outboxPrefix) && !strings.HasPrefix(key, receiptPrefix)
 }
 
@@ -272,9 +285,9 @@ func (p *Phone) Drain(now clock.Now) Output {
 		if l.ackDue {
 			p.acknowledge()
 		}
-		p.reportPresence()
+		p.exchangeTables(now)
 		p.passOnRoster()
-		p.reportCarried()
+		p.reportCarried(now)
 		p.report(now)
 		p.reportListening()
 		p.askForNews(now)
@@ -285,9 +298,8 @@ func (p *Phone) Drain(now clock.Now) Output {
 			p.acknowledge()
 			p.returnEcho(now)
 			l.spoke = now.Mono
-		} else if l.echo.wanted {
-			p.returnEcho(now)
 		}
+		p.exchangePosts(now)
 	}
 	p.drainRehearsal()
 	out := p.out

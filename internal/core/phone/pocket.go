@@ -3,7 +3,7 @@ package phone
 import (
 	"time"
 
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 )
@@ -30,7 +30,8 @@ func (p *Phone) SetDevice(d quiet.Device) {
 		p.timer = quiet.NewTimer(p.cfg.SyncPeriod, p.outbox.next.Boot)
 	}
 	p.timer.SetDevice(d)
-	p.presence.screenOff, p.presence.charging = !d.InUse, d.Charging
+	p.presence.screenOff = !d.InUse
+	p.SetBatteryLow(d.BatteryLow && !d.Charging)
 }
 
 // Wake has a sleeping phone make its next round now.

@@ -17,6 +17,7 @@ type Progress struct {
 	Notice
 	Verdict    Verdict
 	Copied     bool // other phones hold it too
+	Elsewhere  bool // it is a picture that the phones have no room for, and a spare, a mirror or a USB copy has
 	Dismissed  bool // see Phone.Dismiss
 	Unreadable bool // the disk cannot give it just now
 }
@@ -24,7 +25,7 @@ type Progress struct {
 func (p *Phone) progressOf(w *pending) Progress {
 	return Progress{
 		Notice: w.notice(), Verdict: p.verdictOn(w), Copied: p.mesh.Copied().Has(w.id), Dismissed: p.isDismissed(w),
-		Unreadable: p.outbox.byID[w.id] == nil,
+		Unreadable: p.outbox.byID[w.id] == nil, Elsewhere: w.detached && p.elsewhere().Has(w.position),
 	}
 }
 

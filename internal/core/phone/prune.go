@@ -19,6 +19,8 @@ const (
 	formsPart   = 4   // the list of forms takes no more than one part in so many of the budget, and beyond that passes it
 
 	pruneAgainAfter = time.Second
+	// A page closes after a day, and has its shares within another.
+	tailFor = 48 * time.Hour
 )
 
 // pruning is what saves a full phone from going through its runs at every input.
@@ -37,25 +39,30 @@ type pruning struct {
 // capacity is how many bytes of runs and shares would fit in the budget if the outbox were empty.
 func (p *Phone) capacity() int64 {
 	forms := min(p.outbox.forms.bytes(), p.cfg.Budget/formsPart)
-	return p.cfg.Budget*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size())*bytesInLine - forms -
-		p.accessLog.bytes() - p.runStore.DocketBytes()
+	return p.budget()*liveShare/100 - p.charts.bytes - p.checkpoints.Bytes() - int64(p.roster.Size())*bytesInLine - forms -
+		p.accessLog.bytes()
 }
 
 // room is how many bytes of runs and shares fit now.
 func (p *Phone) room() int64 { return max(p.leastRoom(), p.capacity()-p.outboxCharge()) }
 
+// roomForRuns is what the shares, the directory and the carried writes leave of that.
+func (p *Phone) roomForRuns() int64 {
+	return p.room() - p.shares.Bytes() - p.directory.Bytes() - p.carried.AllBytes()
+}
+
 // outboxCharge is the bytes of the outbox that are set against the room. At a full site stamped writes wait for weeks.
 // If they took the room, nobody could make up for the shares of staff who leave, and old pages would wear away.
 func (p *Phone) outboxCharge() int64 {
 	o := p.outbox
-	return o.bytes - o.waiting - max(0, o.stampedBytes-p.cfg.Budget/64)
+	return o.bytes - o.waiting - max(0, o.stampedBytes-p.budget()/64)
 }
 
 // leastRoom is the room that a phone has even when its outbox fills its budget: a little more than it keeps already.
 // At a site of three phones no write is safe until its own author keeps a copy, so with no room the outbox would never
 // empty. A compressed copy is far smaller than the writes that it frees.
 func (p *Phone) leastRoom() int64 {
-	step := p.cfg.Budget / 16
+	step := p.budget() / 16
 	if p.outboxCharge() < step {
 		return 0
 	}
@@ -103,7 +110,7 @@ func (p *Phone) free(span event.Span) int64 { return p.room()/100*dutyShare - p.
 
 // roomHasGrown reports whether the server takes the phone to be nearly full, and would send it more if it knew better.
 func (p *Phone) roomHasGrown() bool {
-	return p.pruning.toldFree < p.cfg.Budget/4 && p.free(event.Span{}) > p.pruning.toldFree+p.cfg.Budget/32
+	return p.pruning.toldFree < p.budget()/4 && p.free(event.Span{}) > p.pruning.toldFree+p.budget()/32
 }
 
 // keepToBudget prunes at once, unless the last try failed. Each try visits every run and the whole outbox, so a phone
@@ -119,7 +126,10 @@ func (p *Phone) keepToBudget(now clock.Now) {
 // half the space, essential bodies another quarter, and indexes the rest.
 func (p *Phone) makeRoom(incoming int64) {
 	p.fitDirectory()
-	room := p.room() - p.shares.Bytes() - p.directory.Bytes() - p.carried.Bytes() - incoming
+	if p.link == nil { // with a server, they may be the last copies and on their way to it
+		p.carried.ShedBulky(p.runStore.Bytes() + incoming - p.roomForRuns())
+	}
+	room := p.roomForRuns() - incoming
 	p.pruning.overfull = false
 	if p.runStore.Bytes() <= room {
 		return
@@ -202,10 +212,19 @@ func (p *Phone) applyRetention(nowSeconds int64) {
 	for _, it := range p.runStore.Items() {
 		switch {
 		case p.onDuty(it):
-		case p.cfg.MaxAge > 0 && it.Time < nowSeconds-int64(p.cfg.MaxAge/time.Second):
+		case p.cfg.MaxAge > 0 && it.Time < nowSeconds-int64(p.ageFor(it)/time.Second):
 			p.shrink(it, run.Index)
 		case p.cfg.Scope != nil && it.Parts.Has(run.Whole|run.Paged):
 			p.applyScope(it)
 		}
 	}
+}
+
+// ageFor is how long a phone with an age of its own keeps a run. The tail has no shares, so its copies are all that outlives a
+// raid. They stay until a server has the phone forget them, which it does once their page is thick.
+func (p *Phone) ageFor(it runstore.Item) time.Duration {
+	if it.Parts.Has(run.Paged) || it.IsLarge() || p.cfg.Strict {
+		return p.cfg.MaxAge
+	}
+	return max(p.cfg.MaxAge, tailFor)
 }

@@ -32,6 +32,7 @@ func (p *Phone) restore(e event.Event, token string) {
 	w.size = o.put(w, pendingRecord{Event: e.Append(nil), Form: token})
 	w.size += o.headerSize(w)
 	o.track(w)
+	o.saveNewest()
 	o.cache.add(w, &e)
 	if o.next.Counter == 1 {
 		o.link = o.last.ID
@@ -42,7 +43,7 @@ func (p *Phone) restore(e event.Event, token string) {
 // numberFor gives a free number for a lost write. The next boot is linked to the write with the highest, so only the
 // newest write may have that.
 func (o *outbox) numberFor(id event.ID) uint64 {
-	newest := id.Boot == o.latest.Wrote && (id.Boot != o.last.ID.Boot || id.Counter > o.last.ID.Counter)
+	newest := id == o.last.ID || id.Boot == o.latest.Wrote && (id.Boot != o.last.ID.Boot || id.Counter > o.last.ID.Counter)
 	taken := o.store.List()
 	for number := o.last.Number; !newest && number > 0; number-- {
 		if _, used := taken[numberedKey(outboxPrefix, number-1)]; !used {

@@ -30,11 +30,11 @@ func eraseAgain(st store.Store) (found bool) {
 }
 
 // retire erases the phone's records, if the server has released every one of them and the outbox has only dismissed writes.
-// At a mission's close, the outbox may have writes that are in the checked archive.
+// At a mission's close, the outbox may have writes that are in the checked archive. It may also have pictures that a mirror keeps.
 // Otherwise it does nothing, and the server tries again.
 func (p *Phone) retire(released event.Spans) {
 	held := p.runStore.Holdings().Index.Union(p.shares.Holdings().Spans())
-	archived := p.outbox.stamped().Intersect(p.roster.Archived())
+	archived := p.outbox.stamped().Intersect(p.roster.Archived()).Union(p.elsewhere())
 	unsafe := p.outbox.writes.len() - archived.Len() - len(p.dismissed()) + p.outbox.unreadable()
 	unsafe += len(p.excluded().Marks) + len(p.carried.IDs())
 	if !p.self().Retiring || p.link.term != p.roster.Highest() || unsafe > 0 || len(held.Minus(released)) > 0 {
@@ -50,7 +50,7 @@ func (p *Phone) retire(released event.Spans) {
 	p.erase(released)
 	p.checkpoints.Clear()
 	p.eraseAccessLog()
-	p.store.Delete(visitorsKey)
+	p.heard.Erase(p.store)
 	p.send(&wire.Erased{})
 }
 

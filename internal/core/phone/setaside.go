@@ -3,7 +3,7 @@ package phone
 import (
 	"slices"
 
-	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"

@@ -18,6 +18,8 @@ const (
 	maxSlack         = 8 * time.Second
 	// overdueAfter is the least that an answer may take before the phone wonders why.
 	overdueAfter = 150 * time.Millisecond
+	// In a long rebuild, a receipt waits about this long at most for its write to be safe.
+	receiptHeldFor = 450 * time.Millisecond
 )
 
 // ErrRestarted ends a link whose server has lost it, as one does that loses power.
@@ -45,7 +47,7 @@ func (p *Phone) Tick(now clock.Now) {
 		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() || l.bypassed != 0 && l.overdue(now, l.bypassed) {
 			p.hangUp(errSilent)
 		}
-	case now.Mono-min(l.heard, l.spoke) > p.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.spoke):
+	case now.Mono-min(l.heard, l.spoke) > p.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.receiptDue()):
 		l.pinged = now.Mono
 		p.send(&wire.Ping{})
 	}
@@ -59,6 +61,14 @@ func (p *Phone) pingAfter() time.Duration {
 		return hushedPingAfter
 	}
 	return pingAfter
+}
+
+// receiptDue is when the server could first answer the phone's last writes.
+func (l *link) receiptDue() time.Duration {
+	if l.news.Rebuilding {
+		return l.spoke + receiptHeldFor
+	}
+	return l.spoke
 }
 
 // slack is extra patience, for a link that has been slow.

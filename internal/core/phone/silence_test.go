@@ -14,9 +14,10 @@ func TestAHushedPhonePingsLaterUnlessAReceiptIsOverdue(t *testing.T) {
 		link link
 		want time.Duration
 	}{
-		"idle":            {link{}, pingAfter},
-		"idle and hushed": {link{hushed: true}, hushedPingAfter},
-		"hushed, writing": {link{hushed: true, unanswered: 1, spoke: 1}, overdueAfter},
+		"idle":                 {link{}, pingAfter},
+		"idle and hushed":      {link{hushed: true}, hushedPingAfter},
+		"hushed, writing":      {link{hushed: true, unanswered: 1, spoke: 1}, overdueAfter},
+		"writing in a rebuild": {link{news: wire.Ping{Rebuilding: true}, unanswered: 1, spoke: 1}, receiptHeldFor + overdueAfter},
 	} {
 		c.link.welcomed = true
 		p, now := &Phone{link: &c.link}, clock.Now{}

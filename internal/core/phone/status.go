@@ -24,7 +24,9 @@ type Status struct {
 	Local, Stamped, SetAside int
 	Unreadable               int    // writes that the disk cannot give just now, which are in none of those
 	Copied                   int    // those of the outbox that other phones hold too
-	Carried                  int    // the writes that it holds for other phones
+	Elsewhere                int    // those of the outbox that a mirror keeps in the phones' place
+	Carried                  int    // the writes that it has vouched to other phones for holding
+	Spread                   int    // the further ones that it holds for them
 	Phones                   int    // enrolled and not revoked
 	AsOf                     int64  // the server's time at the last complete sync, in Unix milliseconds
 	Standing                 string // the site's, at that time
@@ -38,9 +40,11 @@ func (p *Phone) Status() Status {
 		Self: p.self(), Site: p.id.Site, Enrolled: p.id.Token == nil, Phones: p.roster.Phones(), AsOf: p.state.AsOf, Standing: p.state.Standing,
 		Bytes: p.runStore.Bytes() + p.shares.Bytes() + p.outbox.bytes, Damage: slices.Concat(p.store.Damage(), p.faults.lines),
 	}
-	s.Bytes += p.carried.Bytes()
+	s.Bytes += p.carried.AllBytes()
 	s.Copied = p.mesh.Copied().Intersect(p.outbox.ids).Len()
-	s.Carried = p.carried.IDs().Len()
+	s.Carried = p.carried.FirstIDs().Len()
+	s.Spread = p.carried.IDs().Len() - s.Carried
+	s.Elsewhere = p.elsewhere().Len()
 	s.Copying = p.mesh.Busy()
 	s.NoRoom = p.durability.noRoom
 	if l := p.link; l != nil && l.welcomed {

@@ -29,7 +29,7 @@ func (p *Phone) submit(now clock.Now) {
 	}
 	size := 0
 	for _, w := range o.queue[:min(len(o.queue), unaskedWrites)] {
-		size += int(w.bodySize)
+		size += p.bytesInBatch(w)
 	}
 	// A phone that held writes back in silence would be taken to have none, however long its receipts took.
 	if len(o.queue) > unaskedWrites || size > unaskedBytes || l.unanswered >= wire.MaxUnanswered {
@@ -103,13 +103,16 @@ func (p *Phone) batch(now clock.Now, due []*pending, most int) *wire.Submit {
 		}
 		w.sent = true
 		w.tried = true
-		w.awaited = w.state == event.Local
+		if p.sendsBare(w) {
+			e.Body = nil
+		}
+		w.awaited = w.state == event.Local && !e.Bare() // a picture's receipt waits for its blob
 		w.changed()
 		if w.awaited {
 			p.link.unanswered++
 		}
 		events = append(events, e)
-		size += int(w.bodySize)
+		size += len(e.Body)
 	}
 	batch := wire.NewSubmit(events, p.shortcuts.effort())
 	batch.More = len(due) > 0

@@ -23,6 +23,8 @@ type schedule struct {
 	last  int64         // when the last one ended, in Unix milliseconds by the phone's own clock
 	after time.Duration // how long after that the next is due; zero if it is due now
 	runs  int           // how many runs the phone held then
+
+	called bool // a server has sent wire.SyncSoon since the last one was asked for
 }
 
 // due takes how many runs the phone holds now. A clock that has been set back counts as time gone by.
@@ -41,6 +43,12 @@ func (p *Phone) Synced() bool { return p.link != nil && !p.link.syncing && p.sch
 // gone, so this does not suit a spare.
 func (p *Phone) SaveData() { p.savesData = true }
 
+// onSyncSoon ends a mirror's idle wait. A sync that is under way may have been planned too early to bring what is new.
+func (p *Phone) onSyncSoon() {
+	p.schedule.after = min(p.schedule.after, p.cfg.SyncPeriod)
+	p.schedule.called = true
+}
+
 // report says what is on the disk, if the server needs to know.
 func (p *Phone) report(now clock.Now) {
 	l := p.link
@@ -49,6 +57,7 @@ func (p *Phone) report(now clock.Now) {
 		return
 	}
 	p.reportRemnants()
+	p.reportLostWrite()
 	p.send(p.nextReport(now, sync))
 	p.reportToRehearsal(now)
 }
@@ -60,6 +69,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	m := &wire.Report{
 		Term: l.term, Stamped: p.outbox.stamped(), Clock: p.clockReading(now),
 		Free: p.free(event.Span{}), Synced: !l.syncing, Recovered: p.faults.recovered, Unreadable: p.outbox.unreadable(),
+		Newest: p.outbox.newest(),
 	}
 	p.faults.recovered = false
 	p.pruning.toldFree = m.Free
@@ -87,7 +97,8 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		l.toldAppetite = true
 		m.Appetite = &wire.Appetite{
 			Room: p.room(), MaxAge: int64(p.cfg.MaxAge / time.Second), ShareBytes: p.shares.Bytes(),
-			Scoped: p.cfg.Scope != nil, KeepAll: p.cfg.KeepAll, CountRoom: p.directory.RoomForCounts(p.directoryRoom()),
+			Scoped: p.cfg.Scope != nil, Strict: p.cfg.Strict, KeepAll: p.cfg.KeepAll, CountRoom: p.directory.RoomForCounts(p.directoryRoom()),
+			BatteryLow: p.batteryLow,
 		}
 	}
 	m.Sync = sync
@@ -95,6 +106,7 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 		p.sharesMoved = false
 		p.faults.lostSinceReport = false
 		p.foreign.news = false
+		p.schedule.called = false
 	}
 	l.reportDue = false
 	l.syncing = l.syncing || sync
@@ -130,8 +142,11 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.noteSyncInPocket(now)
 	p.schedule.last = now.Wall
 	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
-	if p.savesData && p.runStore.Len() == p.schedule.runs && !m.Lean && m.Standing == p.state.Standing {
+	if p.savesData && !p.schedule.called && p.runStore.Len() == p.schedule.runs && !m.Lean && m.Standing == p.state.Standing {
 		p.schedule.after = idleSyncPeriod
+	}
+	if p.link.relay.table.PeerRelays() && !m.Lean {
+		p.schedule.after = min(p.schedule.after, hubSyncPeriod)
 	}
 	p.setAsideVanished()
 	if m.More && p.sharesMoved || p.foreign.news || p.faults.lostSinceReport {

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"errors"
 	"slices"
 
 	"lifeboat/internal/format/stretch"
@@ -10,10 +11,14 @@ import (
 
 // This file is an author's side of a backlog that the server gets from its holders.
 
+// ErrOtherWrites ends a connection on which the server has receipts on their way for a clone's writes under this phone's ids.
+// Nothing would tell those from its own. On the next it sends each write.
+var ErrOtherWrites = errors.New("the server has other writes under this phone's ids")
+
 // listBacklog tells the server which writes are waiting, so that it need not ask for those that it can get elsewhere.
 func (p *Phone) listBacklog(m *wire.Report) {
 	queue := p.outbox.queue
-	if len(queue) <= unaskedWrites {
+	if len(queue) <= unaskedWrites || slices.ContainsFunc(queue, func(w *pending) bool { return w.hasRival }) {
 		return
 	}
 	m.Copied = p.mesh.Copied().Has(queue[len(queue)/2].id)
@@ -35,11 +40,11 @@ func (p *Phone) onTaken(m *wire.Taken) error {
 		return errBadRanges
 	}
 	p.link.waiting = !m.Last
-	if !p.wroteAt(m.IDs, m.Times) { // a clone of this device has given the same ids to other writes
+	if !p.hasContents(m.IDs, m.Contents) { // a clone of this device has given the same ids to other writes
 		for id := range m.IDs.All() {
 			p.outbox.byID[id].hasRival = true
 		}
-		return nil
+		return ErrOtherWrites
 	}
 	p.outbox.queue = slices.DeleteFunc(p.outbox.queue, func(w *pending) bool {
 		if !m.IDs.Has(w.id) {
@@ -53,14 +58,14 @@ func (p *Phone) onTaken(m *wire.Taken) error {
 	return nil
 }
 
-// wroteAt reports whether the times of some of the outbox's writes have a sum. It gives the benefit of the doubt if any has left.
-func (p *Phone) wroteAt(ids stretch.Ranges, sum int64) bool {
+// hasContents reports whether the contents of some of the outbox's writes have a sum. It gives the benefit of the doubt if any has left.
+func (p *Phone) hasContents(ids stretch.Ranges, sum uint64) bool {
 	for id := range ids.All() {
 		w := p.outbox.byID[id]
 		if w == nil {
 			return true
 		}
-		sum -= w.time
+		sum -= w.content
 	}
 	return sum == 0
 }
@@ -74,7 +79,7 @@ func (p *Phone) takeLots(lots stretch.Lots) error {
 			return errBadRanges
 		}
 		for i := range uint32(min(lot.IDs.Len(), int(p.outbox.last.Number))) {
-			if w := p.outbox.byID[lot.IDs.At(lot.IDs.From+i)]; w != nil && !w.hasRival {
+			if w := p.outbox.byID[lot.IDs.At(lot.IDs.From+i)]; w != nil {
 				moved = p.noteStamp(moved, w.id, event.Position{Term: span.Term, Seq: span.From + i})
 			}
 		}

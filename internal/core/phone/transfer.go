@@ -31,7 +31,8 @@ type answer struct {
 	transfer uint32
 	data     []byte
 	read     time.Duration
-	dated    bool // a tick has come since it was made, which may have taken long
+	keepFor  time.Duration // after that
+	dated    bool          // a tick has come since it was made, which may have taken long
 }
 
 type download struct {
@@ -50,13 +51,18 @@ func (t *transfers) forgetAnswers(now clock.Now) {
 			a.read = now.Mono
 		}
 	}
-	t.answers = slices.DeleteFunc(t.answers, func(a *answer) bool { return now.Mono-a.read > keepAnswerFor })
+	t.answers = slices.DeleteFunc(t.answers, func(a *answer) bool { return now.Mono-a.read > a.keepFor })
 }
 
 // answer starts to send a message about history.
 func (p *Phone) answer(now clock.Now, first wire.Read, m wire.Message) {
+	p.answerFor(keepAnswerFor, now, first, m)
+}
+
+// answerFor is answer for a message that is kept for so long after each read.
+func (p *Phone) answerFor(keep time.Duration, now clock.Now, first wire.Read, m wire.Message) {
 	l := p.link
-	a := &answer{transfer: first.Transfer, data: wire.Encode(m)}
+	a := &answer{transfer: first.Transfer, data: wire.Encode(m), keepFor: keep}
 	l.answers = append(slices.Delete(l.answers, 0, max(0, len(l.answers)+1-wire.MaxAnswers)), a)
 	p.serveRead(now, first, a, new(wire.SumOf(a.data)))
 }

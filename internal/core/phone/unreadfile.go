@@ -2,7 +2,6 @@ package phone
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -36,7 +35,7 @@ type latestBoots struct {
 
 // Vital reports whether a record is one that a store should give even when the part that has it cannot be read.
 func Vital(key string) bool {
-	return key == bootsKey || key == lastKey || key == formCountKey || Spillable(key) || strings.HasPrefix(key, oldMarksPrefix)
+	return key == bootsKey || key == lastKey || key == newestKey || key == formCountKey || Spillable(key) || strings.HasPrefix(key, oldMarksPrefix)
 }
 
 // Spillable picks the vital records whose number has no bound.
@@ -57,7 +56,7 @@ func (p *Phone) recallBoots() {
 	}
 	o.latest.Wrote = cmp.Or(latest.Wrote, o.last.ID.Boot)
 	if o.latest.Wrote != 0 {
-		o.link = event.ID{Phone: o.next.Phone, Boot: o.latest.Wrote, Counter: math.MaxUint32}
+		o.link = event.ID{Phone: o.next.Phone, Boot: o.latest.Wrote, Counter: event.EndOfBoot}
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 var (
 	ErrNoSuchCarer = errors.New("this phone knows of no carer of that name")
 	ErrWrongPIN    = errors.New("that is not this carer's PIN")
+	// ErrPINUnchecked is for a phone that lacks the key in new PINs' hashes, as one does that has met no server since 0.7.0.
+	ErrPINUnchecked = errors.New("this phone cannot check that PIN until it has reached the server once")
 )
 
 // A User is the person who is using a phone. The zero value is nobody.
@@ -33,8 +35,11 @@ func (p *Phone) SignIn(now clock.Now, name, pin string) error {
 	if !listed || !carer.HasPIN(pin, p.pinKey()) {
 		// A name that was never a carer's is left out, since it may be a PIN in the wrong box.
 		p.storeAccess(p.accessEntry(now, User{Name: p.roster.EverCarer(name)}, access.FailedToSignIn, event.Entity{}, ""))
-		if !listed {
+		switch {
+		case !listed:
 			return ErrNoSuchCarer
+		case len(p.pinKey()) == 0:
+			return ErrPINUnchecked
 		}
 		return ErrWrongPIN
 	}

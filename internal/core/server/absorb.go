@@ -1,6 +1,11 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/core/server/rebuild/planner"
+)
 
 // This file decides how many cores the ledger's decoding gets.
 
@@ -15,16 +20,27 @@ func (s *Server) absorb() {
 	if s.wasWorking {
 		s.workedAt = s.now.Mono
 	}
-	if s.ledger.CanHoldMore() && !s.rebuild.planner.Busy() && !s.unplacedComing() && s.ledger.HoldPostponed() {
+	if s.ledger.CanHoldMore() && s.careNeedsNoOldPages() && !s.unplacedComing() && s.ledger.HoldPostponed() {
 		s.absorbed()
 	}
+	if s.reads.lister.FirstIsComing() { // it has all the pages that it needs, and wants a core to itself
+		return
+	}
 	jobs := s.ledger.Jobs(s.decodingCores())
-	for _, job := range append(jobs, s.ledger.SpareJobs(s.spareCores(len(jobs)))...) {
+	spare := s.ledger.SpareJobs(s.spareCores(len(jobs), 1), s.spareCores(len(jobs), 0))
+	for _, job := range append(jobs, spare...) {
 		s.later(func() func() {
 			finish := job()
 			return func() { finish(); s.absorbed() }
 		})
 	}
+}
+
+// careNeedsNoOldPages reports whether pages can be called held before they are decoded. A list of the charts in use would
+// otherwise decode them all, ahead of those that are still to come.
+func (s *Server) careNeedsNoOldPages() bool {
+	lent := charts.Source{Guide: s.guide(), Care: s.cfg.Care}.Lends()
+	return !s.rebuild.planner.Busy() || lent && s.rebuild.planner.Stage() > planner.InUse
 }
 
 // decodingCores is how many pages may be decoded at once. The loop gets no more of the cores than any one job does, and
@@ -40,11 +56,11 @@ func (s *Server) decodingCores() int {
 
 // spareCores is how many more old pages may have their ordinary bodies decoded, beside some jobs that are about to start.
 // While anything else is to be fetched or made safe, those get only the cores that no other job is using, less two for the
-// loop and the links. Each reader of a chart is left a core too.
-func (s *Server) spareCores(starting int) int {
+// loop and the links. A small server then has only the least that it is told to count. Each reader of a chart is left a core too.
+func (s *Server) spareCores(starting, least int) int {
 	spare := s.cfg.Workers - s.ledger.Running()
 	if s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && (s.Transferring() || s.upkeep.compactor.Running()) {
-		spare = max(1, s.cfg.Workers-2) - s.jobsOut - starting
+		spare = max(least, s.cfg.Workers-2) - s.jobsOut - starting
 	}
 	if spare > 0 && s.ledger.SinceSpareJob() >= leastDecoding {
 		return max(1, spare-s.ledger.Readers())
@@ -56,6 +72,7 @@ func (s *Server) spareCores(starting int) int {
 func (s *Server) absorbed() {
 	s.air.transfers.Wake()
 	s.writes.replicator.Recount()
+	s.writes.replicator.MirrorsLackSome()
 	s.rebuild.filler.Absorbed(s.rebuild.planner.Busy())
 	s.refuteForgery()
 }
@@ -68,3 +85,10 @@ func (s *Server) servingFirstReaders() bool {
 // BeginRead notes that the host is about to fold a chart for someone who is waiting, so that work which can wait leaves
 // it a core. The host must call done once, on any goroutine.
 func (s *Server) BeginRead() (done func()) { return s.ledger.BeginRead() }
+
+// BeginBoardFold notes that the host is about to fold most of the charts in use, as it must once before it can give a board.
+// The host must call done once. Both calls are safe on any goroutine.
+func (s *Server) BeginBoardFold() (done func()) {
+	s.boardFolds.Add(1)
+	return func() { s.boardFolds.Add(-1) }
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,8 @@ func (s *site) patient() *clinic.Patient {
 	snapshot := s.server.Snapshot()
 	return must(clinic.Site{
 		Read:    func(entity event.Entity) ([]event.Entry, error) { return snapshot.Charts()(entity, nil) },
-		Unheard: func(term event.Term) []event.Term { return snapshot.Unheard()[term] },
+		Unheard: func(term event.Term) []event.Unheard { return snapshot.Unheard()[term] },
+		Copied:  func(phone event.PhoneID) bool { return slices.Contains(snapshot.CopiedPhones(), phone) },
 	}.Patient("P-1"))
 }
 

@@ -3,8 +3,8 @@ package server
 import (
 	"fmt"
 
-	"lifeboat/internal/core/auditing"
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
@@ -58,11 +58,19 @@ func (s *Server) accessEntry(action access.Action, chart event.Entity, detail st
 
 // LogReading notes that the caller has read something, unless it did so lately. The entry is on the disk after the next sync.
 func (s *Server) LogReading(action access.Action, chart event.Entity, detail string) {
+	if s.cfg.LogElsewhere != nil {
+		s.cfg.LogElsewhere(s.accessEntry(action, chart, detail), true)
+		return
+	}
 	s.accessLog.NoteUnlessRepeat(s.accessEntry(action, chart, detail))
 }
 
 // LogAccess notes an access every time, and sends it on its way to the phones at once.
 func (s *Server) LogAccess(action access.Action, chart event.Entity, detail string) {
+	if s.cfg.LogElsewhere != nil {
+		s.cfg.LogElsewhere(s.accessEntry(action, chart, detail), false)
+		return
+	}
 	s.accessLog.Note(s.accessEntry(action, chart, detail))
 	if term := s.terms.Open(); term != 0 {
 		s.accessLog.Store(term)

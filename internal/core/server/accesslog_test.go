@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"

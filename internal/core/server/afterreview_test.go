@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/review"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/model/event"
 )
 
@@ -71,7 +71,9 @@ func TestAcceptedEventsMakeRoomOnTheRosterForMoreThatAreHeld(t *testing.T) {
 	s.run(5 * time.Second)
 	s.replace()
 	s.wake(phones[:3]...)
-	s.expectException("10 events that an earlier server held for review")
+	if s.expectReview(10); len(s.server.Roster().Reviewed()) != review.MaxListed+10 {
+		t.Errorf("the roster names %d", len(s.server.Roster().Reviewed()))
+	}
 }
 
 func TestPhonesEraseThemselvesOnceWhatWasAcceptedAfterTheCloseIsArchived(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/terms"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 )
@@ -16,7 +16,14 @@ import (
 // before the backlog's copies, and those before the history that has dozens.
 var historyWeights = map[planner.Stage]float64{
 	planner.Tail: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8,
+	planner.Pictures: 1.0 / 512,
 }
+
+// New pictures have one copy or few, so they go before a rebuild's old ones. They all but stop while records are fetched.
+const (
+	blobsWeight          = 1.0 / 16
+	blobsWeightInRebuild = 1.0 / 256
+)
 
 // carrier is the server as its transfers see it.
 type carrier struct{ s *Server }
@@ -41,6 +48,9 @@ func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
 	if kind == transfer.Tail || kind == transfer.History {
 		return t.s.askHistory(m, kind)
 	}
+	if kind == transfer.Blobs {
+		return t.s.askBlob(m)
+	}
 	// A search visits every phone with an outbox, and what one has not found, no other in the same Fill can.
 	search := outboxSearch{m, kind}
 	if slices.Contains(t.s.air.fruitless, search) {
@@ -56,6 +66,8 @@ func (t carrier) Start(m *transfer.Medium, kind transfer.Kind) time.Duration {
 func (t carrier) Abandoned(abandoned *transfer.Upload, cut bool) {
 	u := uploadOf(abandoned)
 	switch {
+	case u.blob != nil:
+		t.s.writes.blobs.Cut(*u.blob)
 	case u.carried != nil:
 		t.s.writes.holders.Reset(u.session)
 	case u.isHistory():
@@ -82,6 +94,10 @@ func (s *Server) mediumOf(h *client) *transfer.Medium {
 	return s.air.transfers.MediumOf(&h.Link, h.Wired)
 }
 
+func (s *Server) airtimeTo(c *session, bytes int) time.Duration {
+	return s.mediumOf(c.Client).Airtime(&c.Client.Link, bytes)
+}
+
 // pump sends what need not wait, and then fills each medium.
 func (s *Server) pump() {
 	s.wasWorking = s.working()
@@ -96,7 +112,11 @@ func (s *Server) pump() {
 	hold := s.wasWorking || len(s.writes.replicator.Backlog()) > 0 && s.air.transfers.Downloads(transfer.Bulk) > 0
 	hold = hold || s.writes.replicator.Crowded()
 	s.air.fruitless = s.air.fruitless[:0]
-	s.air.transfers.Fill(s.now.Mono, transfer.Priorities{History: s.historyWeight(), HoldRoutine: hold})
+	priorities := transfer.Priorities{History: s.historyWeight(), Blobs: blobsWeight, HoldRoutine: hold}
+	if s.rebuild.planner.Busy() {
+		priorities.Blobs = blobsWeightInRebuild
+	}
+	s.air.transfers.Fill(s.now.Mono, priorities)
 }
 
 // historyWeight is nothing while the first handshakes are queueing for the air, since no write is stamped until they end.
@@ -105,7 +125,10 @@ func (s *Server) historyWeight() float64 {
 	if crowdExpected && s.air.transfers.Air().HandshakesQueue(s.now.Mono) {
 		return 0
 	}
-	return historyWeights[s.rebuild.planner.Stage()]
+	if s.listAwaitsBacklog() {
+		return 0
+	}
+	return historyWeights[s.rebuild.planner.Urgency()]
 }
 
 // ahead reports whether the air has outrun the disk. What comes in waits in memory, so no more is asked for.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/server/air/delivery"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"

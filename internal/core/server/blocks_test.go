@@ -135,7 +135,7 @@ func TestThePhonesThatPhotosWaitForAreCounted(t *testing.T) {
 	s.write(3)
 	s.photograph(2)
 	s.settle()
-	if got := s.rebuildFrom(s.phones[:2]...); got.Missing != 2 || got.WaitingForPhones == 0 {
+	if got := s.rebuildFrom(s.phones[:2]...); got.Pictures.Missing != 2 || got.WaitingForPhones == 0 {
 		t.Fatalf("%d are missing, and wait for %d phones", got.Missing, got.WaitingForPhones)
 	}
 }

@@ -3,10 +3,12 @@ package server
 import (
 	"time"
 
-	"lifeboat/internal/core/holders"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/review"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/outage/reclaim"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/core/server/safety/replication"
+	"lifeboat/internal/core/server/stamping/arrival"
+	"lifeboat/internal/core/server/stamping/blobs"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
@@ -14,7 +16,7 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// This file takes in the writes that phones have carried for each other. Package holders decides whom to ask.
+// This file takes in the writes that phones have carried for each other. Package reclaim decides whom to ask.
 
 // A holder may take this long to compress its answer.
 const bundlingTakes = 2 * time.Second
@@ -29,11 +31,13 @@ func (s *Server) tendHolders() {
 		for _, c := range s.writes.outboxes.Listed() {
 			s.skipCarried(c)
 		}
+		s.wantCarriedBlobs()
 		if s.writes.holders.Any() {
 			s.air.transfers.Wake()
 		}
 	}
 	if s.wasWorking {
+		s.members.hubs.Rebuilding(s.now.Mono)
 		return
 	}
 	// A rejection that is not yet safe may die with this server. No archive has what waits for review, and a phone erases
@@ -45,8 +49,8 @@ func (s *Server) tendHolders() {
 		pending, _ := s.Unsettled()
 		return len(pending) > 0
 	}
-	for _, release := range s.writes.holders.Releases(s.awaitForHolders, reviewKeepsLeavers) {
-		s.send(release.To, &wire.DropCarried{IDs: release.IDs, Times: release.Times})
+	for _, release := range s.writes.holders.Releases(reclaim.Safety{Unsafe: s.awaitForHolders, Unspread: s.unspread, ReviewKeepsLeavers: reviewKeepsLeavers}) {
+		s.send(release.To, &wire.DropCarried{IDs: release.IDs, Spread: release.Spread, Unproved: release.Unproved})
 	}
 	s.members.hubs.Tend(s.now.Mono, s.send)
 }
@@ -61,33 +65,44 @@ func (s *Server) awaitForHolders(set event.Spans) (unsafe event.Spans) {
 	return unsafe
 }
 
+// unspread returns those of some safe positions for which a phone's spread copies are still wanted. They are not once their page is
+// thick, or the phone has the entries themselves: as its duty, or in the tail. Nor are they on a phone that is leaving, or at
+// a site that keeps no shares or has no room for them. A large body may never be thick, and has its own rules for copies.
+func (s *Server) unspread(h *client, set event.Spans) event.Spans {
+	if !h.Keeps() || s.cfg.NoCustody || s.upkeep.accounts.PhonesFull() {
+		return nil
+	}
+	kept := h.Holdings.Whole.Intersect(h.Duty.Union(event.Spans{s.history.Filling()}))
+	return set.Minus(s.upkeep.accounts.Thick()).Minus(kept).Minus(s.roster.Archived()).Minus(s.history.Runs.Apart())
+}
+
 // askHolders does not wait for room on the air. A holder sends only one packet until it is asked for the rest, and it can
-// compress its answer while others are sending theirs.
+// compress its answer while others are sending theirs. It does wait for a revoked server's runs, which may have the same writes.
 func (s *Server) askHolders() {
-	if !s.writes.holders.Any() || s.terms.Open() == 0 {
+	if !s.writes.holders.Any() || s.terms.Open() == 0 || s.rebuild.salvager.Busy() {
 		return
 	}
 	turn := s.outboxTurn()
 	for ask := s.writes.holders.Next(turn); ask != nil; ask = s.writes.holders.Next(turn) {
 		u := &upload{Upload: transfer.Upload{Work: bundlingTakes, Awaited: ask.Awaited}, session: ask.From, carried: ask}
 		first, _ := s.startUpload(u, transfer.Outboxes)
-		s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs})
+		s.sendNow(ask.From, &wire.AskCarried{Read: first, IDs: ask.IDs, Whole: ask.Whole})
 	}
 }
 
 // openCarried has a holder's answer checked off the server's thread. One that was spoiled on the way counts as empty.
-func (s *Server) openCarried(ask *holders.Ask, answer wire.Message) {
+func (s *Server) openCarried(ask *reclaim.Ask, answer wire.Message) {
 	carried, ok := answer.(*wire.Carried)
 	if !ok {
 		carried = &wire.Carried{}
 	}
 	keys := s.keysFor(ask.IDs)
-	start(s, func() holders.Delivery { return ask.Open(carried, keys) })
+	start(s, func() reclaim.Delivery { return ask.Open(carried, keys) })
 }
 
 // keysFor has no key for an author that was never enrolled.
-func (s *Server) keysFor(ids stretch.Ranges) holders.Keys {
-	keys := holders.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.carriedKeys()}
+func (s *Server) keysFor(ids stretch.Ranges) reclaim.Keys {
+	keys := reclaim.Keys{Site: s.cfg.Identity.Site, Authors: map[event.PhoneID]trust.Key{}, Handover: s.carriedKeys()}
 	for _, r := range ids {
 		if member, ok := s.roster.EverEnrolled(r.Phone); ok {
 			keys.Authors[r.Phone] = member.Key
@@ -130,11 +145,14 @@ func (s *Server) stampDeliveries() {
 	}
 }
 
-func (s *Server) stampDelivery(d holders.Delivery) {
+func (s *Server) stampDelivery(d reclaim.Delivery) {
+	if ids := d.Ask.IDs[0]; d.Ask.ForBlob {
+		s.writes.blobs.Done(blobs.Want{From: d.Ask.From, ID: ids.At(ids.From)})
+	}
 	var stamped stretch.Lots
-	s.writes.holders.Take(d, func(e event.Event, hasRival bool) holders.Outcome {
+	s.writes.holders.Take(d, func(e event.Event, hasRival bool) reclaim.Outcome {
 		outcome := s.takeCarried(d.Ask.From.Client.Member, e, hasRival)
-		if outcome == holders.Stamped {
+		if outcome == reclaim.Stamped {
 			stamped = stamped.With(e.ID, s.writes.sequencer.Last())
 		}
 		return outcome
@@ -177,63 +195,62 @@ func (s *Server) tellTaken(c *session, last bool) {
 	if lots := s.writes.outboxes.TakeSkipped(c); len(lots) > 0 {
 		taken := &wire.Taken{IDs: lots.IDs(), Last: last}
 		for _, lot := range lots {
-			sum, _ := s.ledger.SumOfTimes(lot.Span()) // if that fails, the phone sends the writes
-			taken.Times += sum
+			sum, _ := s.ledger.SumOfContents(lot.Span()) // if that fails, the phone sends the writes
+			taken.Contents += sum
 		}
 		s.sendNow(c, taken)
 		s.writes.receipts.OweLots(c, lots)
 	}
 }
 
-// takeCarried puts a write that its author signed into the history, or holds it for review.
-func (s *Server) takeCarried(holder roster.Member, e event.Event, hasRival bool) holders.Outcome {
+// takeCarried puts a write that its author signed into the history, or holds it for review. It is thorough as a
+// review.Source is.
+func (s *Server) takeCarried(holder roster.Member, e event.Event, thorough bool) reclaim.Outcome {
 	if s.terms.Open() != 0 && s.writes.sequencer.NeedsNewTerm(&e) {
 		s.renewTerm()
 	}
 	if s.terms.Open() == 0 {
-		return holders.Declined
+		return reclaim.Declined
 	}
-	differs, err := s.holdIfRival(&e)
-	if hasRival { // the other may have the same time, or await review
-		differs, err = s.rebuild.review.HoldIfRival(e)
-	}
+	from := review.Source{Phone: holder.Phone, Doubted: s.writes.holders.Unwitnessed(holder.Line, e.ID), Refuted: s.refuted(e.ID), Thorough: thorough}
+	admitted, err := s.rebuild.review.Admit(&e, from)
 	switch {
 	case err != nil:
-		return holders.Declined
-	case differs:
-		return holders.Rival
-	}
-	stamps := s.history.Provable(e.ID)
-	if len(stamps) > 0 && s.ledger.Holds(stamps[0]) {
-		return holders.Known
-	}
-	if s.roster.Doubts(e.ID, holder.Phone) || s.forbidden(e.ID) || len(stamps) > 0 && s.rebuild.filler.Refuted(stamps[0]) {
-		if s.rebuild.review.Hold(&e); !s.rebuild.review.Has(e.ID) {
-			return holders.Declined
-		}
-		return holders.ForReview
+		return reclaim.Declined
+	case admitted.Verdict.ForReview() && e.Bare():
+		return reclaim.Unjudged
+	case admitted.Verdict == arrival.Known:
+		return reclaim.Known
+	case admitted.Verdict == arrival.Rival:
+		return reclaim.Rival
+	case admitted.Verdict == arrival.Hold:
+		return reclaim.ForReview
+	case admitted.Verdict == arrival.Return:
+		s.rebuild.reviewDue = 0 // tendQueue seals it
+		return reclaim.Filling
 	}
 	// The author may have met a later term, whose opening its holder has lost. A stamp in this one would come before what it had seen.
 	if s.terms.HearOf(e.Seen.All) || s.terms.HearOf(e.Seen.Essential) {
 		s.closeTerm()
-		return holders.Declined
+		return reclaim.Declined
 	}
 	if author, ok := s.roster.Member(e.ID.Phone); ok && !author.Copied { // or it may be another line's
 		s.members.desk.NoteWrite(&author, &e, false)
 	}
-	at, fillsHole := s.writes.sequencer.PlaceCarried(e)
+	s.writes.blobs.NoteSize(&e)
+	at, fillsHole := s.writes.sequencer.Place(e)
 	if fillsHole {
 		s.rebuild.filler.Offer(at, nil, e)
 	}
-	if len(stamps) == 0 {
-		return holders.Stamped
+	if admitted.Verdict == arrival.Stamp {
+		return reclaim.Stamped
 	}
 	s.writes.replicator.Await(event.Spans{at.Span()})
-	return holders.Filling
+	return reclaim.Filling
 }
 
 // ReceiveCarried takes a stretch from the file of the phone with a key, and adds to the tally.
-func (s *Server) ReceiveCarried(key trust.Key, carried stretch.Stretch, hasRival bool, tally *ReceivedWrites) error {
+func (s *Server) ReceiveCarried(key trust.Key, carried stretch.Stretch, tally *ReceivedWrites) error {
 	holder, err := s.sender(key)
 	if err != nil {
 		return err
@@ -243,14 +260,14 @@ func (s *Server) ReceiveCarried(key trust.Key, carried stretch.Stretch, hasRival
 		tally.Refused += min(carried.IDs.Len(), stretch.MaxWrites)
 	}
 	for _, e := range chain.Events {
-		outcome := s.takeCarried(holder, e, hasRival)
+		outcome := s.takeCarried(holder, e, true)
 		s.writes.holders.Note(&e, outcome)
 		switch {
-		case outcome == holders.Known:
+		case outcome == reclaim.Known:
 			tally.Known++
-		case outcome == holders.ForReview, outcome == holders.Rival:
+		case outcome == reclaim.ForReview, outcome == reclaim.Rival:
 			tally.ForReview++
-		case outcome != holders.Declined:
+		case outcome != reclaim.Declined:
 			tally.New++
 		case s.terms.Open() == 0:
 			return ErrNotStamping

@@ -2,17 +2,17 @@ package server_test
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/carry"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/store/memstore"
@@ -20,13 +20,21 @@ import (
 
 // siteThatLostAPhone is a blank server that three phones are about to reach, and the key of a fourth.
 func siteThatLostAPhone(t *testing.T) (*site, trust.Secret) {
-	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s, author := siteWithAPhoneToLose(t, 3)
+	s.replace()
+	return s, author
+}
+
+// siteWithAPhoneToLose gives the key of one more phone, which is named "lost" and reaches no later server.
+func siteWithAPhoneToLose(t *testing.T, others int) (*site, trust.Secret) {
+	s := newSite(t, server.Config{HandoverKeys: []*ecdh.PrivateKey{must(ecdh.X25519().NewPrivateKey(make([]byte, 32)))}}, make([]phone.Config, others)...)
 	seed := bytes.Repeat([]byte{7}, 32)
 	disk := memstore.New()
 	must(0, phone.Create(disk, must(s.server.Invite("lost", "0", false)), bytes.NewReader(seed)))
-	s.connect(must(phone.Open(disk, phone.Config{Random: s.random})))
+	lost := must(phone.Open(disk, phone.Config{Random: s.random}))
+	s.connect(lost)
 	s.run(time.Second)
-	s.replace()
+	s.unplug(lost)
 	return s, must(trust.NewSecret(bytes.NewReader(seed)))
 }
 
@@ -42,7 +50,7 @@ func (s *site) plantAt(written int64, holder *phone.Phone, author, signer trust.
 		Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: fmt.Appendf(nil, `{"drug":%q}`, drug),
 	}
 	chain := stretch.Sign(s.root.Key(), signer, event.Hash{}, []event.Event{e})
-	holder.Carried().Add(carry.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}, 1<<20)
+	holder.Carried().Add(stretchstore.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}, 1<<20)
 	return chain.Pack()
 }
 
@@ -109,31 +117,49 @@ func TestAWriteInAHoldersFileIsKeptIfTheServerHasItsClonesUnderTheSameID(t *test
 	s.connect(s.phones[1:]...)
 	s.run(10 * time.Second)
 	var tally server.ReceivedWrites
-	check(t, s.server.ReceiveCarried(s.phones[0].Key(), inFile, false, &tally))
+	check(t, s.server.ReceiveCarried(s.phones[0].Key(), inFile, &tally))
 	if tally.ForReview != 1 || len(s.server.ForReview()) != 1 {
 		t.Errorf("the file gave %+v", tally)
 	}
 }
 
 func TestACarriedWriteIsKeptThoughItsClonesHasTheSameIDAndTime(t *testing.T) {
-	s, author := siteThatLostAPhone(t)
-	s.plant(s.phones[0], author, author, "morphine")
-	s.plant(s.phones[1], author, author, "ketamine")
-	s.connect(s.phones...)
-	s.run(10 * time.Second)
-	knownbug.Expect(t, "R21", s.server.Status().ForReview == 1, "one of the two is dropped")
+	for _, role := range []roster.Role{roster.RoleCarer, roster.RoleHolder} {
+		for _, drug := range []string{"ketamine", "morphine"} {
+			s, author := siteThatLostAPhone(t)
+			s.plant(s.phones[1], author, author, "morphine")
+			s.connect(s.phones...)
+			s.run(10 * time.Second)
+			holder := s.phones[0]
+			check(t, s.server.ChangeRole("phone-0", role))
+			s.run(10 * time.Second)
+			s.unplug(holder)
+			s.plant(holder, author, author, drug)
+			s.run(5 * time.Second)
+			holder.Drain(s.now)
+			if locked := holder.Carried().Items()[0].Locked; locked != (role == roster.RoleHolder) {
+				t.Fatalf("a %s has it locked: %v", role, locked)
+			}
+			s.connect(holder)
+			s.run(10 * time.Second)
+			want := map[string]int{"ketamine": 1}[drug]
+			if held, carried := s.server.Status().ForReview, len(holder.Carried().IDs()); held != want || carried != want {
+				t.Errorf("a %s had %s: %d are for review, and it still carries %d", role, drug, held, carried)
+			}
+		}
+	}
 }
 
 // The holder cannot tell which write of a range differs, so it offers them all.
 func TestAHolderKeepsOnlyTheCarriedWriteThatDiffers(t *testing.T) {
 	s, author := siteThatLostAPhone(t)
-	carried := func(counter uint32, written int64) carry.Arrival {
+	carried := func(counter uint32, written int64) stretchstore.Arrival {
 		e := event.Event{
 			ID: event.ID{Phone: roster.IDOf(author.Key()), Boot: 1, Counter: counter}, Time: written, Kind: "dose",
 			Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: []byte(`{}`),
 		}
 		chain := stretch.Sign(s.root.Key(), author, event.Hash{}, []event.Event{e})
-		return carry.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}
+		return stretchstore.Arrival{Packed: chain.Pack(), Chain: chain, Wall: s.now.Wall}
 	}
 	s.connect(s.phones...)
 	s.run(10 * time.Second)

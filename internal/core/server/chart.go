@@ -1,8 +1,8 @@
 package server
 
 import (
-	"lifeboat/internal/core/charts"
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/reading/charts"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,14 +19,14 @@ func (s *Server) Standings() charts.Standings { return s.chartSource(s.standing(
 
 func (s *Server) chartSource(site Standing) charts.Source {
 	return charts.Source{
-		History: s.history, Site: site, Guide: s.guide(), Care: s.cfg.Care, HeardEnough: s.heardEnough(),
+		History: s.history, Site: site, Guide: s.guide(), Care: s.cfg.Care, Choices: s.reads.choices, HeardEnough: s.heardEnough(),
 		Unsent: s.knownUnsent(site.State == Rebuilding),
 	}
 }
 
 // heardEnough reports whether the roll call has had its chance, and the outboxes that it brought have come.
 func (s *Server) heardEnough() bool {
-	return s.reads.chartGates.Complete.Passes(s.terms.Open(), func() bool { return s.roll.Over() && !s.unplacedComing() })
+	return s.cfg.Mirrored != nil || s.reads.chartGates.Complete.Passes(s.terms.Open(), func() bool { return s.roll.Over() && !s.unplacedComing() })
 }
 
 // holdingBack reports whether entries are kept out of charts and exports because their place is not known yet. That

@@ -26,7 +26,7 @@ func TestEveryPhoneOpeningAChartOfPhotosTakesBoundedMemory(t *testing.T) {
 	for range photos {
 		noise := make([]byte, photoBytes)
 		must(s.random.Read(noise))
-		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{patient}, Kind: "photo", Body: fmt.Appendf(nil, `{"photo":"%x"}`, noise)}))
+		must(s.phones[0].Write(s.now, event.Write{Entities: []event.Entity{patient}, Kind: "scan", Body: fmt.Appendf(nil, `{"photo":"%x"}`, noise)}))
 	}
 	s.run(5 * time.Second)
 

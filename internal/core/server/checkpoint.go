@@ -3,11 +3,10 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/checkpoints"
+	"lifeboat/internal/core/server/safety/checkpoints"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/silence"
 )
 
 // This file joins package checkpoints to the phones and the history.
@@ -18,13 +17,13 @@ func (s *Server) tendCheckpoints() {
 		s.seekCheckpoints()
 	}
 	// A check would itself decode the pages that have been put off, on one more core and in more memory.
-	if s.rebuild.planner.Busy() || s.ledger.Deferring() {
+	if s.rebuild.planner.Busy() || s.directory.consultant.AwaitsDecoding() {
 		return
 	}
 	for _, check := range s.checkpoints.Checks(s.now.Mono) {
 		start(s, check)
 	}
-	if !s.checkpoints.TimeToLook(s.now.Mono) || !s.maySign() {
+	if s.ledger.Deferring() || !s.checkpoints.TimeToLook(s.now.Mono) || !s.maySign() {
 		return
 	}
 	if draft := s.checkpoints.Due(s.siteToSign(), s.now.Mono); draft != nil {
@@ -58,11 +57,10 @@ func (s *Server) siteToSign() checkpoints.Site {
 		Unsafe: func(set event.Spans) event.Spans {
 			// A large body can wait long for room, and must not hold back all that follows it. With too few phones, it will never be safe.
 			if s.clients.ExpectedLines() >= event.SafeCopies {
-				set = set.Minus(s.upkeep.large.Positions())
+				set = set.Minus(s.upkeep.large.Positions()).Minus(s.history.Bare(set))
 			}
 			return s.Unsafe(set)
 		},
-		Silences: func() []silence.Silence { return s.silences(s.rollCall()) },
 		Contacts: func() checkpoint.Contacts {
 			contacts := checkpoint.Contacts{}
 			for _, h := range s.clients.All {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -90,6 +90,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	s.onClock(c, m.Clock)
 	if !c.Fenced {
+		s.noteBound(c, m)
 		s.onFenced(c, m)
 	}
 	if h.Mirror != nil && s.rebuild.review.WantsOf(c) {
@@ -97,6 +98,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	}
 	s.upkeep.large.NoteReport(c)
 	if m.Sync {
+		s.writes.replicator.SyncAsked(c)
 		s.upkeep.syncer.Ask(c, m.Appetite)
 	}
 	return nil

@@ -23,7 +23,7 @@ func (s *Server) Unarchived(archived event.Spans) int {
 // CloseMission has the phones erase themselves. The caller must have read back an archive that has those positions' bodies.
 // It can be called again with a later archive, for a phone that has brought more.
 func (s *Server) CloseMission(archived event.Spans) error {
-	if s.standing().Unsettled() {
+	if s.standing().Incomplete() {
 		return ErrIncomplete
 	}
 	if n := s.Unarchived(archived); n > 0 {

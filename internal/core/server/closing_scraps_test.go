@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -92,8 +94,13 @@ func TestAWrittenOffPhotoKeepsNoPhoneFromErasingItself(t *testing.T) {
 	s.writeWithPhotos(1, 1)
 	s.settle()
 	all := event.Spans{{Term: s.server.Term(), From: 1, To: event.MaxSeq}}
-	if st := s.rebuildFrom(s.phones[1:3]...); st.Missing != 1 {
-		t.Fatalf("%d are missing, and only the photo should be", st.Missing)
+	for _, it := range slices.Clone(s.phones[2].Shares().Items()) { // which leaves too few of the photo's symbols
+		if it.Block.Layer == share.Large {
+			s.phones[2].Shares().Remove(it.Block)
+		}
+	}
+	if st := s.rebuildFrom(s.phones[1:3]...); st.Missing != 0 || st.Pictures.Missing != 1 {
+		t.Fatalf("%d records and %+v are missing, and only the photo should be", st.Missing, st.Pictures)
 	}
 	s.writeOffAndClose(all)
 	s.expectErased(s.phones[1:3]...)

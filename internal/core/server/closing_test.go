@@ -34,6 +34,8 @@ func (s *site) closeMission(archived event.Spans) {
 
 func (s *site) expectErased(phones ...*phone.Phone) {
 	s.t.Helper()
+	s.savesScraps = true
+	defer func() { s.savesScraps = false }()
 	for _, p := range phones {
 		s.awaitRetired(p)
 		if heldBy(p) > 0 || len(p.Outbox()) > 0 {

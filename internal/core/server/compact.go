@@ -1,6 +1,6 @@
 package server
 
-import "lifeboat/internal/core/compaction"
+import "lifeboat/internal/core/server/safety/compaction"
 
 // compactPages tells the compactor what else the cores are needed for, and starts the pages that it chooses.
 func (s *Server) compactPages() {

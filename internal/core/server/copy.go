@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -44,5 +44,5 @@ func (s *Server) ReceiveCopyRun(r run.Run) error {
 // ReviewCopy holds for review the events of the excluded runs that a copy has brought.
 func (s *Server) ReviewCopy() { s.rebuild.salvager.Quarantine(&s.damage) }
 
-// HeldForReview is the queue of events that a copy must have as well as the runs.
+// HeldForReview is the queue of events that await review.
 func (s *Server) HeldForReview() *review.Queue { return s.rebuild.review }

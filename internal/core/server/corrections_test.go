@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/model/event"
 )
 

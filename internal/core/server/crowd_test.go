@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/stretch"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -84,14 +84,52 @@ func TestAFormWhoseDamagedWriteCannotBeMadeAgainIsRefused(t *testing.T) {
 }
 
 func TestTheSiteLearnsOfALastWriteThatItsOnlyDiskHasDamaged(t *testing.T) {
-	s := newSite(t, server.Config{})
-	disk := s.enrolOnDisks(4, phone.Config{})[0]
-	must(s.startFirstOn(disk).Write(s.now, doseOnForm("")))
-	damageOutbox(disk, "morphine")
-	s.connect(s.startFirstOn(disk))
-	s.syncAll()
-	status := s.server.Status()
-	knownbug.Expect(t, "R34", status.Events == 1 || status.State != server.Whole || len(status.Except) > 0, "the dose is lost, and the site is plainly whole")
+	const listed = "1 records that others name, and that have not arrived"
+	for _, then := range []string{"a rebuild", "a later write", "its form again", "a write-off"} {
+		t.Run(then, func(t *testing.T) {
+			s := newSite(t, server.Config{})
+			disk := s.enrolOnDisks(4, phone.Config{})[0]
+			must(s.phones[0].Write(s.now, doseOnForm("safe")))
+			s.syncAll()
+			must(s.startFirstOn(disk).Write(s.now, doseOnForm("damaged")))
+			damageOutbox(disk, "damaged")
+			s.startFirstOn(disk)
+			p := s.startFirstOn(disk)
+			if n := p.UnreadableWrites(); n != 1 {
+				t.Errorf("a file of the phone's would say that it lacks %d", n)
+			}
+			s.connect(p)
+			s.syncAll()
+			s.expectException(listed)
+			if chart := must(s.server.Chart(doseOnForm("").Entities[0])()); !chart.MayLack {
+				t.Error("the chart is not marked")
+			}
+			switch then {
+			case "a rebuild":
+				s.replace()
+				s.connect(s.phones...)
+				s.run(time.Minute)
+				s.expectException(listed)
+			case "a later write":
+				must(p.Write(s.now, doseOnForm("later")))
+				s.run(10 * time.Second)
+				s.expectException(listed)
+			case "its form again":
+				must(p.Write(s.now, doseOnForm("damaged")))
+				s.run(10 * time.Second)
+				s.expectBareWhole(2)
+				s.connect(s.startFirstOn(disk))
+				s.syncAll()
+				s.expectBareWhole(2)
+			case "a write-off":
+				check(t, s.server.WriteOffGap(s.server.EveryPosition(), true))
+				s.run(10 * time.Second)
+				if st := s.expect(server.Whole, 1); !slices.Equal(st.Except, []string{"1 missing entries, written off"}) {
+					t.Errorf("whole, except %q", st.Except)
+				}
+			}
+		})
+	}
 }
 
 func TestADamagedFormThatIsSentAgainKeepsItsPlaceBeforeLaterWrites(t *testing.T) {
@@ -106,5 +144,7 @@ func TestADamagedFormThatIsSentAgainKeepsItsPlaceBeforeLaterWrites(t *testing.T)
 	must(p.Write(s.now, doseOnForm("damaged")))
 	s.run(10 * time.Second)
 	s.expect(server.Whole, 2)
-	knownbug.Expect(t, "N1144", strings.HasPrefix(s.history()[0], first.String()), "it is listed last")
+	if history := s.history(); !strings.HasPrefix(history[0], first.String()) {
+		t.Errorf("it is listed last: %q", history)
+	}
 }

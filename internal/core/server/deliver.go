@@ -3,7 +3,7 @@ package server
 import (
 	"errors"
 
-	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/server/air/delivery"
 )
 
 // courier is the server as its lanes see it.
@@ -37,4 +37,11 @@ func (s *Server) startDeliveries(lane delivery.Lane) {
 func (s *Server) SetHasty(on bool) {
 	s.air.sealer.Hasty = on
 	s.upkeep.syncer.ForgetSections()
+}
+
+// SetUntimed is for a drill, which lifts its radio's limits while it skips time. While untimed is true, the server learns
+// nothing of any phone's speed.
+func (s *Server) SetUntimed(untimed func() bool) {
+	s.air.transfers.SetUntimed(untimed)
+	s.members.hubs.Untimed = untimed
 }

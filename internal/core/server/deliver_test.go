@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )

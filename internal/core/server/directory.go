@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"time"
 
-	"lifeboat/internal/core/charts"
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/guidance"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/rollcall"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/core/server/rebuild/guidance"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/rebuild/rollcall"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
@@ -116,10 +116,11 @@ func (s *Server) consult() {
 	s.countAbsent()
 	s.glean()
 	consultant := s.directory.consultant
-	if s.cfg.Care == nil || !consultant.Due(guidance.Survey{At: s.rebuild.fetcher.SurveyedAt(), Fetching: s.rebuild.planner.Busy()}) {
+	survey := guidance.Survey{At: s.rebuild.fetcher.SurveyedAt(), Fetching: s.rebuild.planner.Busy(), Arriving: !s.awakeHaveAnswered()}
+	if s.cfg.Care == nil || !consultant.Due(survey) {
 		return
 	}
-	if missing, _ := s.history.Missing(); missing == 0 {
+	if missing, _ := s.history.MissingRecords(); missing == 0 {
 		start(s, consultant.Conclude(s.rebuilding))
 	} else {
 		s.askForGuide()
@@ -161,6 +162,7 @@ func (s *Server) onGuideUnpacked(result guidance.Unpacked) {
 func (s *Server) onSnapshotCompared(result guidance.Compared) {
 	s.directory.consultant.Finish()
 	if result.Differs {
+		s.reads.lister.Distrust()
 		s.damage.Note(result.Span, guidance.ErrSnapshotDiffers)
 	}
 }
@@ -182,7 +184,7 @@ func (s *Server) countAbsent() {
 
 // stillProving reports whether decoding, a checkpoint, the counts or a snapshot are about to change what the server says.
 func (s *Server) stillProving() bool {
-	decoding := s.ledger.Deferring() || s.directory.consultant.Unpacking()
+	decoding := s.directory.consultant.AwaitsDecoding() || s.directory.consultant.Unpacking()
 	return decoding || s.checkpoints.Busy() || s.terms.Open() != 0 && (s.directory.counter.Busy(s.clients.All) || s.directory.gleaner.Busy(s.clients.All))
 }
 
@@ -196,7 +198,7 @@ func (s *Server) sendParts(c *session, parts []directory.Part) {
 func (s *Server) Publishing() bool { return s.directory.publisher.Busy() }
 
 func (s *Server) publish() {
-	if s.directory.publisher.Due(s.reads.lister.Wanted()) && !s.routineMustWait() {
+	if s.directory.publisher.Due(s.reads.lister.Wanted()) && !s.longFoldsMustWait() {
 		start(s, s.directory.publisher.Publish(listedCharts{s}, s.sendParts))
 	}
 }
@@ -204,8 +206,12 @@ func (s *Server) publish() {
 // listedCharts gives a snapshot the same charts as phones' lists have.
 type listedCharts struct{ s *Server }
 
-func (c listedCharts) InUse(read event.Spans) ([]event.Entity, bool) {
+func (c listedCharts) InUse(read event.Spans) (census.Shortlist, event.Spans, bool) {
 	return c.s.reads.lister.InUse(c.s.now.Mono, read)
+}
+
+func (c listedCharts) Lately() (event.Spans, int64) {
+	return charts.Source{History: c.s.history, Guide: c.s.guide(), Care: c.s.cfg.Care}.Lately(c.s.clock.Present() / 1000)
 }
 
 func (c listedCharts) History() census.History { return c.s.historyNow() }
@@ -214,6 +220,9 @@ func (c listedCharts) History() census.History { return c.s.historyNow() }
 // their essentials. A chart in the snapshot needs none of its old pages, unless it is still wanted once the others in
 // use have theirs.
 func (s *Server) Hurry(entity event.Entity, whole bool) {
+	if whole {
+		s.HurryPictures(entity)
+	}
 	if !s.rebuild.planner.Busy() && s.ledger.Queued() == 0 {
 		return
 	}
@@ -271,8 +280,9 @@ func (s *Server) EarlyChart(entity event.Entity, thin event.Thinner) func() (Cha
 }
 
 // ChartsAwaitPhones reports whether no chart can be given yet, but as a partial one, because phones or their outboxes are still coming.
+// It is also true for the second or two in which the phones' first list is made, which must not share the cores with long folds.
 func (s *Server) ChartsAwaitPhones() bool {
-	return s.rebuilding() && !s.heardThoseAwake() && !s.heardEnough()
+	return s.rebuilding() && (!s.heardThoseAwake() && !s.heardEnough() || s.reads.lister.FirstIsComing())
 }
 
 // ChartsFarOff reports whether so many writes have still to come that ChartsAwaitPhones will be true for seconds more.

@@ -15,7 +15,7 @@
 //
 //	When may it stamp?            terms
 //	Who may connect?              admission; acts, for what an operator asks
-//	How is a write stamped?       outboxes, then sequencer
+//	How is a write stamped?       outboxes, then sequencer; blobs, for the pictures that follow
 //	How does it become safe?      replication
 //	How does history come back?   recovery, planner and guidance; review, for what a revocation excludes
 //	When is the rebuild over?     rollcall

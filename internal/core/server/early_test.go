@@ -62,6 +62,12 @@ func (s *site) workLongWith(afterPage func()) {
 // rebuildUntil connects the phones, and returns how many pages were back when a test first passed.
 func (s *site) rebuildUntil(test func() bool) (pages int) {
 	s.t.Helper()
+	return s.rebuildUntilWith(0, test)
+}
+
+// rebuildUntilWith is for a site that has had some more writes.
+func (s *site) rebuildUntilWith(more int, test func() bool) (pages int) {
+	s.t.Helper()
 	passed := false
 	s.passes = func(m wire.Message) bool {
 		if _, ok := m.(*wire.Chunk); ok { // each takes a while on the air
@@ -78,7 +84,7 @@ func (s *site) rebuildUntil(test func() bool) (pages int) {
 	}
 	s.connect(s.phones...)
 	s.run(10 * time.Second)
-	if s.expect(server.Whole, longPages*shortPage); !passed {
+	if s.expect(server.Whole, longPages*shortPage+more); !passed {
 		s.t.Fatal("it never came to pass")
 	}
 	return pages

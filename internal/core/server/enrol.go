@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -27,6 +27,9 @@ func (s *Server) enrol(c *session) error {
 	waited := s.members.gate.Waited(c)
 	if s.terms.Open() == 0 {
 		return admission.NotYet(waited, ErrNotStamping)
+	}
+	if s.door.ShutToPhones() {
+		return admission.NotYet(waited, errors.New("this server takes no new phone until its operator has named the survivors"))
 	}
 	if _, enrolled := s.roster.Member(proof.Phone); !enrolled {
 		if err := s.addMember(proof.Join, s.rescueAddressOf(c), waited); err != nil {

@@ -1,14 +1,9 @@
 package server
 
 import (
-	"fmt"
-	"slices"
-
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/review"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -19,13 +14,7 @@ func (s *Server) salvage() {
 	if !s.rebuild.salvager.Needed() {
 		return
 	}
-	s.rebuild.salvager.SealDockets(s.air.sealer.Signer())
-	for some := range slices.Chunk(s.rebuild.salvager.TakeUnlisted(), review.MaxListed) {
-		_ = s.announce(roster.Change{Docketed: some}) // the term is open, so it cannot fail
-	}
 	if s.rebuild.salvager.Due(s.now.Mono) {
-		s.spreadDockets()
-		s.sealInPlace(s.rebuild.review.TakeBorneOut())
 		s.settleSalvaged()
 		s.refuteForgery()
 		s.vouch()
@@ -39,28 +28,6 @@ func (s *Server) salvage() {
 		first, _ := s.startUpload(&upload{session: c, excluded: ask}, transfer.Outboxes)
 		s.sendNow(c, ask.Message(first))
 	}
-}
-
-// spreadDockets first lets the phones that are awake say which dockets they have.
-func (s *Server) spreadDockets() {
-	if !s.awakeHaveAnswered() {
-		return
-	}
-	s.rebuild.salvager.DocketStrays()
-	s.rebuild.salvager.SpreadDockets(s.now.Mono, func(c *session, docket run.Run) {
-		s.shareRoster(c)
-		s.air.lanes.Add(c, delivery.Bulk, delivery.Ready(&wire.KeepDocket{Run: docket}))
-	})
-}
-
-// docketWarning is empty unless records that were imported for review stay short of copies.
-func (s *Server) docketWarning() string {
-	stuck := s.rebuild.salvager.Stuck(s.now.Mono)
-	if stuck == 0 || s.awaitingReports() || s.roster.Closed() {
-		return ""
-	}
-	return fmt.Sprintf("%d records that were imported for review are on fewer than three phones. Decide them with `lifeboat review`, "+
-		"or open the app on more phones, or give them larger budgets.", stuck)
 }
 
 // settleSalvaged ends the wait for the excluded entries whose events are safe in the history. After a close nothing
@@ -108,7 +75,7 @@ func (s *Server) safeWriteOffs() event.Spans {
 
 // vouch records what is where a revoked server's key may seal, unless the history may be forged already.
 func (s *Server) vouch() {
-	if _, doubted := s.checkpoints.Exceptions(); doubted || s.mustReload || s.rebuilding() {
+	if _, doubted := s.checkpoints.Exceptions(); doubted || s.checkpoints.Provisional() || s.mustReload || s.rebuilding() {
 		return
 	}
 	if vouchings := s.rebuild.voucher.Vouchings(); len(vouchings) > 0 {

@@ -110,7 +110,7 @@ func TestAPageThatRunsPastARevocationIsNoCopyAndIsReplaced(t *testing.T) {
 	s.run(5 * time.Second)
 	s.expectReview(24)
 	for i, p := range s.phones[:3] {
-		if n := p.RunStore().Holdings().Whole.Len(); n != 40 {
+		if n := p.RunStore().Holdings().Whole.Minus(s.server.Snapshot().Wrappers()).Len(); n != 40 {
 			t.Errorf("phone %d reports %d entries, want the 40 that are valid", i, n)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 // ExportSnapshot is Snapshot, with what a file needs to say of the writes that it lacks. That is too much work for every read.
 func (s *Server) ExportSnapshot() *Snapshot {
 	snapshot := s.Snapshot()
+	snapshot.AwaitPictures()
 	keptOut := s.rebuild.review.KeptOut()
 	snapshot.Omitted = s.history.Omitted(keptOut)
 	if len(s.rebuild.review.Waiting()) > 0 {

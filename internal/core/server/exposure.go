@@ -1,8 +1,10 @@
 package server
 
 import (
-	"lifeboat/internal/core/custody"
-	"lifeboat/internal/core/exposure"
+	"slices"
+
+	"lifeboat/internal/core/server/reading/exposure"
+	"lifeboat/internal/core/server/safety/shareplan"
 )
 
 // Exposure says what would be lost if the server died now.
@@ -20,7 +22,8 @@ func (s *Server) Exposure() Exposure {
 	}
 	facts.Pages, facts.Loose = s.upkeep.accounts.Catalogue()
 	facts.Large = s.upkeep.large.Use(facts.Pages)
-	seals := custody.NewTally(facts.Pages)
+	seals := shareplan.NewTally(facts.Pages)
+	hubs := s.members.hubs.Foremost()
 	for _, h := range s.clients.All {
 		if m := h.Member; h.Session != nil && m.WrittenOff && !m.Revoked && !m.Retiring && m.Line == m.Phone {
 			facts.WrittenOff++
@@ -32,6 +35,7 @@ func (s *Server) Exposure() Exposure {
 			Name: h.Member.Label, Ward: h.Member.Ward, Online: h.Session != nil, Room: h.Space.Room, Whole: h.Holdings.Whole, Index: h.Holdings.Index,
 			Keeper: s.upkeep.accounts.Keeper(h, seals), LargeShares: s.upkeep.accounts.LargeShares(h), LastSync: s.upkeep.syncer.LastSync(h),
 		}
+		phone.Hub = slices.Contains(hubs, h.Session)
 		phone.KeepsAll = s.upkeep.accounts.KeepsAll(h)
 		phone.InRemnants = s.history.InRemnants(h.Remnants)
 		if phone.Online {

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"time"
 
-	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/recovery"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/rebuild/recovery"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // This file joins package recovery to the transfers, and to the parts that must hear of each run that is kept.
@@ -23,6 +24,7 @@ func (s *Server) survey() {
 		s.rate(h)
 	}
 	s.rebuild.fetcher.Survey(s.now.Mono)
+	s.makeWayForRecords()
 	s.air.transfers.Wake()
 }
 
@@ -32,10 +34,17 @@ func (s *Server) working() bool {
 	return s.terms.Open() == 0 || s.terms.Listening() || s.rebuild.fetcher.Busy() || s.writes.outboxes.Coming() || s.writes.holders.Coming()
 }
 
-// routineMustWait reports whether syncs and a new directory would take the cores from a rebuild, or from its first readers.
-func (s *Server) routineMustWait() bool {
-	return s.working() || s.ledger.Deferring() || s.servingFirstReaders()
+// syncsMustWait reports whether syncs would take the air or the cores from a rebuild, or from its first readers.
+func (s *Server) syncsMustWait() bool {
+	return s.working() || s.directory.consultant.AwaitsDecoding() || s.servingFirstReaders()
 }
+
+// routineMustWait is the same for work that reads old bodies, as a new directory does. That also waits until they are decoded.
+func (s *Server) routineMustWait() bool { return s.ledger.Deferring() || s.syncsMustWait() }
+
+// longFoldsMustWait is the same for the snapshot and the first ordinary list, which fold every chart in use. Beside them the
+// first board would get a third of the cores, and they have earlier ones to serve meanwhile.
+func (s *Server) longFoldsMustWait() bool { return s.routineMustWait() || s.boardFolds.Load() > 0 }
 
 // askHistory asks for one more piece, and returns the airtime of the request. When every piece has been asked for and
 // there is still room, there may be an idle access point, so another holder is asked to help with a long one.
@@ -165,6 +174,8 @@ func (s *Server) onFilled(result recovery.Filled) {
 		if c := refusal.From; c != nil && c.Fenced {
 			s.writes.receipts.Withdraw(c, e.Position)
 			s.send(c, &wire.SetAside{Boot: e.ID.Boot, Counter: e.ID.Counter, Reason: "it differs from the event that was stamped under its id"})
+		} else if c == nil { // it came in a file, which cannot be asked for it again
+			s.rebuild.review.HoldAll([]event.Event{e.Event})
 		}
 	}
 }

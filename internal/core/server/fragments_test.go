@@ -23,7 +23,7 @@ func TestAPageThatLackedItsPhotosIsCodedOnceTheyCome(t *testing.T) {
 	}
 	s.write(20)
 	s.settle()
-	if got := s.rebuildFrom(s.phones[0]); got.Missing != 8 {
+	if got := s.rebuildFrom(s.phones[0]); got.Pictures.Missing != 8 {
 		t.Fatalf("one phone gives %+v", got)
 	}
 	s.run(15 * time.Second)

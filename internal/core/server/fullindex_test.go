@@ -147,17 +147,22 @@ func (s *site) sendOutsideNotes() {
 	}
 }
 
-func TestNoNumberOfUnsafeWritesLeavesAFalseGap(t *testing.T) {
+// Once its index is dropped, a position whose write was sent again looks like one whose write was lost.
+func TestAFalseGapFromDroppedIndexesLosesNothingAndCanBeWrittenOff(t *testing.T) {
 	s := siteOfFullPhones(t)
 	s.sendOutsideNotes()
 	s.writeLater()
+	written := s.server.Status().Events
 	s.replace()
 	s.connect(s.phones...)
 	s.run(20 * time.Second)
 	s.sendOutsideNotes()
 	s.run(20 * time.Second)
-	missing := s.server.Status().Missing
-	knownbug.Expect(t, "R10", missing == 0, "every write has been sent again, and %d are listed as missing", missing)
+	s.expect(server.Gaps, written)
+	check(t, s.server.WriteOffGap(s.server.EveryPosition(), true))
+	s.run(5 * time.Second)
+	s.expect(server.Whole, written)
+	s.expectException("missing entries, written off")
 }
 
 // A folder stays within its budget only while its live records take no more than 85% of that.

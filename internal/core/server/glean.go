@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/guidance"
+	"lifeboat/internal/core/server/rebuild/guidance"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"

@@ -8,8 +8,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/replication"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"

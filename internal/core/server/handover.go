@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 
-	"lifeboat/internal/core/review"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/roster"
@@ -144,48 +143,3 @@ func (s *Server) Fetching() bool {
 
 // CountHeld is how many of some positions the server holds whole.
 func (s *Server) CountHeld(set event.Spans) int { return s.ledger.CountHeld(set) }
-
-// ReceivedWrites counts what became of an outbox.
-type ReceivedWrites struct {
-	New       int `json:"new"`
-	Known     int `json:"known"`      // they were in the history already
-	ForReview int `json:"for_review"` // the phone is revoked, or is not a carer's
-	Refused   int `json:"refused"`    // they are malformed, or another phone's
-}
-
-// ReceiveWrites stamps some of a phone's outbox under its own author, and adds to the tally.
-func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *ReceivedWrites) error {
-	if s.terms.Open() == 0 {
-		return ErrNotStamping
-	}
-	author, err := s.sender(key)
-	if err != nil {
-		return err
-	}
-	for _, e := range writes {
-		switch {
-		case e.Check() != nil || e.ID.Phone != author.Phone:
-			tally.Refused++
-		case s.history.HasEvent(e.ID):
-			switch differs, err := s.holdIfRival(&e); {
-			case err != nil:
-				return err
-			case differs && !s.history.HasEvent(review.RivalID(&e)):
-				tally.ForReview++
-			default:
-				tally.Known++
-			}
-		case author.Revoked || s.forbidden(e.ID):
-			if err := s.ImportForReview(e); err != nil {
-				return err
-			}
-			tally.ForReview++
-		default:
-			if _, err := s.Import(e, 0); err != nil {
-				return err
-			}
-			tally.New++
-		}
-	}
-	return nil
-}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 )
@@ -68,12 +68,18 @@ func (s *Server) identify(c *session) (*client, error) {
 	if ask != nil {
 		s.sendNow(c, ask)
 	}
+	proof := s.members.gate.Proof(c)
+	if errors.Is(err, admission.ErrHangUp) && proof.Mirror != nil { // a shunned server's last records may be of no use, and it is told why
+		err = cmp.Or(s.members.gate.CheckMirror(c), err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	proof := s.members.gate.Proof(c)
 	if proof.Mirror != nil {
 		if err := s.members.gate.CheckMirror(c); err != nil {
+			return nil, err
+		}
+		if err := s.door.PassServer(proof.Mirror.Key, s.now.Mono); err != nil {
 			return nil, err
 		}
 		return s.mirrorOf(proof), nil
@@ -85,6 +91,9 @@ func (s *Server) identify(c *session) (*client, error) {
 	}
 	member, err := s.members.gate.Member(c)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.door.PassPhone(member.Phone, s.now.Mono); err != nil {
 		return nil, err
 	}
 	h := s.clients.Phone(member)

@@ -37,3 +37,16 @@ func TestANewWriteDoesNotReplaceOneThatCannotBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkToTheEndOfAnUnreadBootListsOnlyTheWritesThatWereMade(t *testing.T) {
+	s := newSite(t, server.Config{})
+	disk := s.enrolOnDisks(4, phone.Config{})[0]
+	must(s.startFirstOn(disk).Write(s.now, pressure(0)))
+	p := s.startFirstOn(withoutOutbox{disk})
+	must(p.Write(s.now, pressure(1)))
+	s.connect(p)
+	s.syncAll()
+	s.connect(s.startFirstOn(disk))
+	s.syncAll()
+	s.expectBareWhole(2)
+}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/hush"
+	"lifeboat/internal/core/server/air/pingrate"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -23,14 +23,35 @@ func (c *crowd) rebuildOf(entries uint32) {
 	c.reviewHush()
 }
 
+func TestAnAppThatNeverPingsIsToldWhenALongRebuildBeginsAndEnds(t *testing.T) {
+	c := newCrowd(t, 3)
+	c.rebuildOf(pingrate.WhileMissing)
+	for range 2 {
+		c.onEcho(c.phones[0], &wire.Echo{})
+	}
+	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || !pongs[0].Hush {
+		t.Errorf("it is sent %v", pongs)
+	}
+	c.wasWorking = true
+	c.rebuildOf(pingrate.WhileMissing - 1)
+	sent[*wire.Ping](c)
+	c.wasWorking = false
+	c.now.Mono += time.Second
+	c.reviewHush()
+	c.onEcho(c.phones[0], &wire.Echo{})
+	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || pongs[0].Rebuilding {
+		t.Errorf("after the rebuild, it is sent %v", pongs)
+	}
+}
+
 func TestPhonesAreHushedOnlyWhileMuchIsStillToCome(t *testing.T) {
 	c := newCrowd(t, 3)
-	c.rebuildOf(hush.WhileMissing)
+	c.rebuildOf(pingrate.WhileMissing)
 	c.pong(c.phones[0])
 	if pongs := sent[*wire.Ping](c); !pongs[0].Hush {
 		t.Error("a long rebuild hushes nobody")
 	}
-	c.rebuildOf(hush.WhileMissing - 1)
+	c.rebuildOf(pingrate.WhileMissing - 1)
 	if pongs := sent[*wire.Ping](c); len(pongs) != 1 || pongs[0].Hush {
 		t.Errorf("near the end, the one hushed phone is sent %v", pongs)
 	}

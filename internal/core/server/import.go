@@ -1,10 +1,9 @@
 package server
 
 import (
-	"errors"
 	"slices"
 
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -99,33 +98,21 @@ func (s *Server) ImportAccepted(ids []event.ID) error {
 	return err
 }
 
-// ImportUndecided holds for review an event that a former site had kept out of its history, and has it copied to phones.
-// It is given the event's void position, or zero.
-func (s *Server) ImportUndecided(e event.Event, void event.Position) error {
-	if err := s.ImportForReview(e); err != nil {
+// ImportUndecided holds for review an event that a file offers, and has it copied to phones. It is given the event's void
+// position, or zero.
+func (s *Server) ImportUndecided(e event.Event, void event.Position) (err error) {
+	if e.ID, err = s.rebuild.review.Hold(&e); err != nil {
 		return err
 	}
 	if void.Seq != 0 {
 		s.rebuild.review.NoteVoid(void, e.ID)
 	}
-	s.rebuild.salvager.Docket(e, void)
+	s.rebuild.review.NoteImported(e.ID)
 	return nil
 }
 
 // UncopiedUndecided counts those that still await review, and are not yet on enough phones.
-func (s *Server) UncopiedUndecided() int { return s.rebuild.salvager.Uncopied() }
-
-// ImportForReview holds an event for review, on this server alone.
-func (s *Server) ImportForReview(e event.Event) error {
-	if err := e.AsWritten().Check(); err != nil {
-		return err
-	}
-	if s.rebuild.review.Full() {
-		return errors.New("no more events can be held for review")
-	}
-	s.rebuild.review.Hold(&e)
-	return nil
-}
+func (s *Server) UncopiedUndecided() int { return s.rebuild.review.Uncopied(s.Unsafe) }
 
 // RecordImport puts on the roster what is known of a former site's history, and where its import starts.
 func (s *Server) RecordImport(record roster.Import) error {
@@ -159,9 +146,10 @@ func (s *Server) HasBody(id event.ID) bool {
 // Indexed reports whether it is known which event is at a position.
 func (s *Server) Indexed(at event.Position) bool { return s.ledger.Known().Has(at) }
 
-// Absent is those of some positions that are known to exist, and of which not even the index is here.
+// Absent is those of some positions that are known to exist, and of which not even the index is here. It leaves out those
+// of an import that was cut short, which fills them when it is run again.
 func (s *Server) Absent(set event.Spans) event.Spans {
-	return set.Intersect(s.history.Extent).Minus(s.ledger.Known())
+	return set.Intersect(s.history.Extent).Minus(s.ledger.Known()).Minus(s.roster.Unfinished())
 }
 
 // AnyAbsent reports whether any position of the history is absent, and its event has not been imported again.

@@ -3,19 +3,20 @@ package server
 import (
 	"fmt"
 
-	"lifeboat/internal/core/auditing"
-	"lifeboat/internal/core/checkpoints"
-	"lifeboat/internal/core/compaction"
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/guidance"
-	"lifeboat/internal/core/holders"
-	"lifeboat/internal/core/keeping"
-	"lifeboat/internal/core/lists"
-	"lifeboat/internal/core/recovery"
-	"lifeboat/internal/core/repair"
-	"lifeboat/internal/core/review"
-	"lifeboat/internal/core/rollcall"
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/known/incare"
+	"lifeboat/internal/core/server/outage/reclaim"
+	"lifeboat/internal/core/server/reading/auditing"
+	"lifeboat/internal/core/server/reading/lists"
+	"lifeboat/internal/core/server/rebuild/guidance"
+	"lifeboat/internal/core/server/rebuild/recovery"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/core/server/rebuild/rollcall"
+	"lifeboat/internal/core/server/safety/checkpoints"
+	"lifeboat/internal/core/server/safety/compaction"
+	"lifeboat/internal/core/server/safety/repair"
+	"lifeboat/internal/core/server/safety/sharebook"
+	"lifeboat/internal/core/server/stamping/sequencer"
 )
 
 // start has the host run a part's job off the server's thread. A job touches nothing of the server's: it returns a
@@ -44,8 +45,10 @@ func (s *Server) onResult(result any) {
 	case *sequencer.Batch:
 		s.writes.intake.Unpacked(r)
 		s.takeBatches(r.From)
-	case holders.Delivery:
+	case reclaim.Delivery:
 		s.writes.holders.Delivered(r)
+	case reclaim.Proof:
+		s.send(r.To, r.Answer)
 	case guidance.Pressed:
 		s.directory.publisher.Finish(r, s.now.Mono)
 	case guidance.Unpacked:
@@ -76,9 +79,11 @@ func (s *Server) onResult(result any) {
 		s.onLogGathered(r)
 	case lists.Taken:
 		s.reads.lister.Finish(s.now.Mono, r)
-	case keeping.Measured:
+	case incare.Found:
+		s.onPicturesFound(r)
+	case sharebook.Measured:
 		s.onMeasured(r)
-	case keeping.Sampled:
+	case sharebook.Sampled:
 		s.upkeep.shares.FinishSample(r)
 	default:
 		panic(fmt.Sprintf("a job returned a %T, which nothing takes", r))

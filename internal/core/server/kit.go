@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"

@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/directory"
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/format/share"
 )
 
 func TestASnapshotThatOnlyAnAbsentPhoneHasOutlastsItsSignersRevocation(t *testing.T) {
@@ -47,11 +49,23 @@ func TestSharesThatAClosingServerTookOutliveIt(t *testing.T) {
 	s.run(2 * time.Second)
 	s.pass(time.Hour)
 	s.closeMission(s.archive())
+	s.expectNotErased(first, 0)
+	var file []share.Held
+	for _, name := range s.server.UnsavedScraps() {
+		held, _ := s.server.Scrap(name)
+		file = append(file, held)
+	}
 	s.expectErased(first)
 	s.replaceFor(s.phones[6])
 	s.run(5 * time.Second)
+	for _, held := range file {
+		if _, err := s.server.ReceiveShare(held.Phone, held.Share); !errors.Is(err, server.ErrExcluded) {
+			t.Fatalf("a share of a void page is answered: %v", err)
+		}
+	}
 	s.connect(late)
 	s.run(5 * time.Second)
-	n := len(s.server.ForReview())
-	knownbug.Expect(t, "R36", n == 3*sharesPage, "%d of %d events reach review", n, 3*sharesPage)
+	if n := len(s.server.ForReview()); n != 3*sharesPage {
+		t.Errorf("%d of %d events reach review", n, 3*sharesPage)
+	}
 }

@@ -19,7 +19,7 @@ func TestALateFirstStampFlagsARevokedPhonesEventOnlyIfItDiffersFromTheKnownOne(t
 		first, flagged := known, 0
 		if differs {
 			first.Body = []byte(`{"mg":100}`)
-			flagged = 1
+			flagged = 2 // the first is flagged, and the known one is held as its twin
 		}
 		must(s.server.Import(first, 0))
 		s.syncAll()
@@ -30,7 +30,7 @@ func TestALateFirstStampFlagsARevokedPhonesEventOnlyIfItDiffersFromTheKnownOne(t
 		check(t, s.server.Revoke("author"))
 		s.wake(phones[0])
 		s.run(2 * time.Second)
-		if st := s.expect(server.Whole, 2); st.Positions != 3 || st.ForReview != flagged {
+		if st := s.expect(server.Whole, 2); st.Positions-s.server.Snapshot().Wrappers().Len() != 3 || st.ForReview != flagged {
 			t.Errorf("differs=%v: %d positions, and %d events for review", differs, st.Positions, st.ForReview)
 		}
 	}

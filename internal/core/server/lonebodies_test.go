@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/history"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"

@@ -5,7 +5,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,5 +13,7 @@ func TestALonePhonesWriteSaysThatItHadNoServer(t *testing.T) {
 	p := s.phones[0]
 	s.unplug(p)
 	must(p.Write(s.now, noteBy(`{"text":"well"}`)))
-	knownbug.Expect(t, "R38", p.Outbox()[0].Event.Fields.WrittenWhile(event.NoServer), "its ties with another lone phone's go by their stamps")
+	if !p.Outbox()[0].Event.Fields.WrittenWhile(event.NoServer) {
+		t.Error("its ties with another lone phone's go by their stamps")
+	}
 }

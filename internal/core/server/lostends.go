@@ -14,6 +14,7 @@ func (s *Server) recordLostEnds() {
 	}
 	s.members.endsDue = s.now.Mono + time.Second
 	s.announceLostEnds()
+	s.announceOldEnds()
 }
 
 func (s *Server) announceLostEnds() {

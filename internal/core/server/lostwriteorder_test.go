@@ -36,7 +36,7 @@ func withTwoLostBoots(t *testing.T) (s *site, second, third stretch.Stretch) {
 
 func (s *site) receiveFromHolder(carried ...stretch.Stretch) {
 	for _, c := range carried {
-		check(s.t, s.server.ReceiveCarried(s.phones[0].Key(), c, false, &server.ReceivedWrites{}))
+		check(s.t, s.server.ReceiveCarried(s.phones[0].Key(), c, &server.ReceivedWrites{}))
 	}
 	s.server.Commit()
 	s.run(5 * time.Second)

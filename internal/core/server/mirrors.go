@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/server/air/delivery"
 	"lifeboat/internal/format/wire"
 )
 

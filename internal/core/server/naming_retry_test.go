@@ -3,9 +3,9 @@ package server
 import (
 	"testing"
 
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
 	"lifeboat/internal/format/wire"
 )
 

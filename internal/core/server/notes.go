@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"

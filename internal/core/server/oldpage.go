@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"lifeboat/internal/core/compaction"
-	"lifeboat/internal/core/custody"
+	"lifeboat/internal/core/server/safety/compaction"
+	"lifeboat/internal/core/server/safety/shareplan"
 	"lifeboat/internal/model/event"
 )
 
@@ -14,7 +14,7 @@ import (
 // an old page is weighed first.
 const (
 	closePageAfter = 24 * time.Hour
-	weighPageEvery = time.Hour
+	weighings      = 24 // in each further such time
 )
 
 // openPage is the page that is being filled.
@@ -35,7 +35,7 @@ func (s *Server) pageIsRipe() bool {
 		*page = openPage{span: span, weighAt: s.now.Mono + cmp.Or(s.cfg.ClosePageAfter, closePageAfter)}
 	}
 	if !page.ripe && s.now.Mono >= page.weighAt {
-		page.weighAt = s.now.Mono + weighPageEvery
+		page.weighAt = s.now.Mono + cmp.Or(s.cfg.ClosePageAfter, closePageAfter)/weighings
 		start(s, compaction.Weigh(s.history, span, s.air.sealer.Signer()))
 	}
 	// A server that has lost its phones must not outrank the one that has them.
@@ -43,7 +43,7 @@ func (s *Server) pageIsRipe() bool {
 }
 
 func (s *Server) onWeighed(w compaction.Weight) {
-	if w.Page == s.openPage.span && w.Bytes >= custody.LeastCoded {
+	if w.Page == s.openPage.span && w.Bytes >= shareplan.LeastCoded {
 		s.openPage.ripe = true
 	}
 }

@@ -31,6 +31,9 @@ func withOldVoidRecordsInSnapshots(t *testing.T) (*site, []*phone.Phone) {
 	return s, late
 }
 
+// oldVoidRecords is an allergy for each page, and the note that begins the short stay.
+const oldVoidRecords = longPages + 1
+
 func TestASnapshotWhoseVoidRecordsAreAllOldIsReviewed(t *testing.T) {
 	s, late := withOldVoidRecordsInSnapshots(t)
 	if got := s.rescuedWith(); !got.LockedSnapshot {
@@ -38,12 +41,12 @@ func TestASnapshotWhoseVoidRecordsAreAllOldIsReviewed(t *testing.T) {
 	}
 	s.connect(late...)
 	s.run(20 * time.Second)
-	s.expectReview(longPages)
+	s.expectReview(oldVoidRecords)
 	s.syncAll() // which must not replace those snapshots
 	s.replace()
 	s.connect(s.phones...)
 	s.run(20 * time.Second)
-	check(t, s.server.AcceptEvents(s.expectReview(longPages)))
+	check(t, s.server.AcceptEvents(s.expectReview(oldVoidRecords)))
 	s.run(5 * time.Second)
 	if n := allergies(must(s.server.Chart(longStay)())); n != 2*longPages {
 		t.Errorf("the chart has %d of %d allergies", n, 2*longPages)
@@ -56,7 +59,7 @@ func TestASnapshotWhoseVoidRecordsAreAllOldIsReviewedFromAFile(t *testing.T) {
 	for _, part := range late[0].SnapshotAndCounts() {
 		check(t, s.server.ReceivePart(late[0].Key(), part))
 	}
-	s.expectReview(longPages)
+	s.expectReview(oldVoidRecords)
 }
 
 func TestNoSnapshotIsDoubtedAfterRevocationsThatEveryServerHeardOf(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/terms"
+	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -30,6 +30,7 @@ func (s *Server) Revoke(names ...string) error {
 		}
 	}
 	defer s.spreadRoster() // once, so that each remaining phone is sent one message and not one for each revocation
+	s.recordBlindSpells(true)
 	for _, phone := range phones {
 		if err := s.record(s.revocationOf(phone)); err != nil {
 			return err
@@ -78,18 +79,9 @@ func (s *Server) ChangeWard(name, ward string) error {
 	return s.act(s.members.desk.ChangeWard(name, ward))
 }
 
-// WriteOffPhone stops the roll call waiting for a phone, or starts it again.
-func (s *Server) WriteOffPhone(name string, off bool) error {
-	change, err := s.members.desk.WriteOffPhone(name, off)
-	if change != nil {
-		s.members.desk.NoteWriteOff(change.WriteOff.Line)
-	}
-	return s.act(change, err)
-}
-
 // reinstatePhones waits again for written-off phones that are back at work.
 func (s *Server) reinstatePhones() {
-	for _, change := range s.members.desk.TakeBackAtWork() {
+	for _, change := range s.members.desk.TakeBackAtWork(s.rebuilding) {
 		_ = s.announce(change) // with no term open it fails, and is done after the phone's next write
 	}
 }
@@ -97,6 +89,7 @@ func (s *Server) reinstatePhones() {
 // WriteOffGap stops some missing positions holding the site in the gaps state, or undoes that. They stay listed,
 // and are still fetched if a holder turns up.
 func (s *Server) WriteOffGap(gap event.Spans, off bool) error {
+	s.announceHoles()
 	err := s.act(s.members.desk.WriteOffGap(gap, off))
 	if errors.Is(err, terms.ErrTooLarge) {
 		return fmt.Errorf("%w; write off one range at a time", err)

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/core/outboxes"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/stamping/outboxes"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -40,7 +40,7 @@ func (s *Server) askOutbox(m *transfer.Medium, kind transfer.Kind) time.Duration
 		return 0
 	}
 	kind, leaveOut := s.writes.outboxes.Start(c, turn.HistoryComing())
-	first, airtime := s.startUpload(&upload{session: c}, kind)
+	first, airtime := s.startUpload(&upload{Upload: transfer.Upload{Expected: s.writes.outboxes.ExpectedBytes(c)}, session: c}, kind)
 	s.tellTaken(c, false)
 	s.sendNow(c, &wire.AskOutbox{Read: first, Held: leaveOut, Most: s.writes.outboxes.Most(c)})
 	return airtime
@@ -55,7 +55,8 @@ func (s *Server) outboxTurn() outboxes.Turn {
 		HistoryComing: sync.OnceValue(func() bool { return fetching.Busy() || s.ledger.Behind() }),
 		TailComing:    sync.OnceValue(func() bool { return fetching.Stage() == planner.Tail || s.absorbingTail() }),
 		EndComing: sync.OnceValue(func() bool {
-			return s.terms.SinceRoster() < keepersReportIn && s.terms.Listening() || fetching.EndComing() || s.absorbingTail()
+			unsurveyed := s.rebuild.fetcher.Stale() && fetching.EndMoved(s.history.Extent, s.terms.Open())
+			return s.terms.SinceRoster() < keepersReportIn && s.terms.Listening() || unsurveyed || fetching.EndComing() || s.absorbingTail()
 		}),
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/core/terms"
+	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/model/event"
 )
 

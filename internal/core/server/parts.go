@@ -3,33 +3,38 @@ package server
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"lifeboat/internal/core/acts"
-	"lifeboat/internal/core/admission"
-	"lifeboat/internal/core/auditing"
-	"lifeboat/internal/core/charts"
-	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/compaction"
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/holders"
-	"lifeboat/internal/core/hubs"
-	"lifeboat/internal/core/hush"
-	"lifeboat/internal/core/keeping"
-	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/core/lists"
-	"lifeboat/internal/core/outboxes"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/recovery"
-	"lifeboat/internal/core/repair"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/review"
-	"lifeboat/internal/core/rollcall"
-	"lifeboat/internal/core/sequencer"
-	"lifeboat/internal/core/syncs"
-	"lifeboat/internal/core/terms"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/air/pingrate"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/known/incare"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/operator/acts"
+	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/outage/hubs"
+	"lifeboat/internal/core/server/outage/reclaim"
+	"lifeboat/internal/core/server/outage/relaying"
+	"lifeboat/internal/core/server/reading/auditing"
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/core/server/reading/lists"
+	"lifeboat/internal/core/server/reading/news"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/rebuild/recovery"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/core/server/rebuild/rollcall"
+	"lifeboat/internal/core/server/safety/compaction"
+	"lifeboat/internal/core/server/safety/repair"
+	"lifeboat/internal/core/server/safety/replication"
+	"lifeboat/internal/core/server/safety/sharebook"
+	"lifeboat/internal/core/server/safety/syncs"
+	"lifeboat/internal/core/server/stamping/blobs"
+	"lifeboat/internal/core/server/stamping/outboxes"
+	"lifeboat/internal/core/server/stamping/sequencer"
+	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/share"
@@ -49,6 +54,7 @@ type memory struct {
 
 	terms *terms.Terms
 	roll  *rollcall.RollCall
+	relay *relaying.Relay
 	// inherited is the highest term that was on the disk or that a client has brought.
 	inherited event.Term
 
@@ -65,6 +71,8 @@ type memory struct {
 	wasWorking bool          // what working said at the last Drain; to ask again for each ping would visit every waiting outbox
 	workedAt   time.Duration // when that was last so
 	mustReload bool
+
+	boardFolds atomic.Int32 // how many of BeginBoardFold's are not done
 }
 
 // memberParts decide who belongs to the site.
@@ -77,7 +85,11 @@ type memberParts struct {
 	hubs        *hubs.List
 	retirements acts.Retirements
 	found       acts.Found
+	holes       history.HoleKeeper
+	savedScraps map[share.Name]bool
+	rumours     []string      // see Search
 	endsDue     time.Duration // when lost ends are next looked for
+	blindDue    time.Duration // and phones that have reported on a blind spell
 	unlockedDue time.Duration // and the writes that a rescue could not unlock
 }
 
@@ -86,7 +98,7 @@ type airParts struct {
 	transfers *transfer.Scheduler
 	lanes     *delivery.Lanes
 	sealer    *delivery.Sealer
-	hush      hush.Hush
+	hush      pingrate.Hush
 	troubles  wire.Troubles  // what pings warn of, as the host last said
 	fruitless []outboxSearch // those that have found nothing since the media were last filled
 }
@@ -94,12 +106,15 @@ type airParts struct {
 // writeParts take a write from its phone's outbox until it is safe, in this order.
 type writeParts struct {
 	outboxes   *outboxes.Outboxes
-	holders    *holders.Books
+	holders    *reclaim.Books
+	blobs      blobs.Wants
 	intake     sequencer.Intake
 	sequencer  *sequencer.Sequencer
 	receipts   *replication.Receipts
 	replicator *replication.Replicator
 	recopier   *replication.Recopier
+
+	rebuildsPictures bool // see watchPictures
 }
 
 // rebuildParts get back the history that the server lacks.
@@ -111,6 +126,10 @@ type rebuildParts struct {
 	salvager *review.Salvager
 	voucher  *review.Voucher
 	writers  *review.Writers
+
+	reviewDue    time.Duration // when the queue is next gone through
+	findingTwins bool          // a job is under way
+	unwrapDue    time.Duration // when wrappers that could not be read are tried again
 }
 
 // upkeepParts keep old history sound, on the server's disk and on the phones.
@@ -118,10 +137,12 @@ type upkeepParts struct {
 	compactor *compaction.Compactor
 	repairer  *repair.Repairer
 	signers   *repair.LostSigners
-	accounts  *keeping.Accounts
-	shares    *keeping.Shares
-	large     *keeping.Large
+	accounts  *sharebook.Accounts
+	shares    *sharebook.Shares
+	large     *sharebook.Large
 	syncer    *syncs.Syncer
+	inCare    *incare.Finder
+	roomTight bool // pictures have lacked room since those of patients in care were last sought
 
 	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
 }
@@ -131,6 +152,8 @@ type readParts struct {
 	lister        *lists.Lister
 	chartGates    charts.Gates
 	chartRequests charts.Requests
+	choices       *charts.Choices
+	news          news.Desk
 }
 
 // load starts the memory afresh. A reload gives it the same roster and run store again: they mirror the store, and a
@@ -153,6 +176,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	s.loadReview() // before any part reads the runs, since it sets aside those that a revocation excludes
 	s.loadMembers()
 	s.loadTime()
+	s.loadRelay()
 	s.checkpoints.Attach(s.history)
 	if s.cfg.Rehearsal != nil {
 		s.history.Only = s.cfg.Rehearsal.Of
@@ -164,6 +188,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 	s.loadRebuild()
 	s.loadAccessLog()
 	s.loadKeys()
+	s.reads.choices = charts.NewChoices()
 	s.reads.lister = lists.New(s.history, s.cfg.Care, s.cfg.Identity.Secret, s.fileCache, s.cfg.Release)
 }
 
@@ -208,7 +233,7 @@ func (s *Server) loadAir() {
 func (s *Server) loadWrites() {
 	w := &s.writes
 	w.outboxes = outboxes.New(s.clock, s.history, s.began)
-	w.holders = holders.New(s.clock, s.history)
+	w.holders = reclaim.New(s.clock, s.history)
 	w.sequencer = sequencer.New(s.clock, s.history, s.cfg.Essential)
 	w.replicator = replication.New(s.clock, s.history, s.clients, s.air.lanes, s.air.sealer, s.air.transfers)
 	w.receipts = replication.NewReceipts(w.replicator)
@@ -220,10 +245,13 @@ func (s *Server) loadUpkeep() {
 	u.compactor = compaction.New(s.history, s.cfg.Workers)
 	u.repairer = repair.New(s.now.Mono, s.history, u.compactor, &s.damage)
 	u.signers = repair.FindLostSigners(s.history)
-	u.accounts = keeping.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
+	u.accounts = sharebook.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
 	u.accounts.LastContact = func(line event.PhoneID) (time.Time, event.Spans) { return s.checkpoints.LastContact(line) }
-	u.large = keeping.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)
-	u.shares = keeping.NewShares(u.large, s.cfg.Random)
+	u.large = sharebook.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)
+	u.shares = sharebook.NewShares(u.large, s.cfg.Random)
+	u.shares.AirWanted, u.shares.Airtime = s.fetchingPictures, s.airtimeTo
+	u.inCare = incare.New(s.ledger)
+	u.shares.InCare = u.inCare.InCare
 	u.syncer = syncs.New(syncs.Config{
 		Host: syncHost{s}, Clock: s.clock, History: s.history, Compactor: u.compactor, Accounts: u.accounts, Large: u.large, Shares: u.shares,
 		Replicator: s.writes.replicator, Lanes: s.air.lanes, Sealer: s.air.sealer, Period: s.cfg.SyncPeriod, NoCustody: s.cfg.NoCustody,
@@ -234,6 +262,7 @@ func (s *Server) loadRebuild() {
 	r := &s.rebuild
 	r.fetcher = recovery.NewFetcher(recovery.Config{
 		History: s.history, Clients: s.clients, Pile: share.OpenPile(s.store), Hints: s.directory.opened, PageSize: s.cfg.PageSize, Workers: s.cfg.Workers,
+		Pictures: s.upkeep.inCare,
 	})
 	r.planner = r.fetcher.Planner
 	r.filler = recovery.NewFiller(s.history)

@@ -6,7 +6,7 @@ import "lifeboat/internal/format/roster"
 // undone if this server were lost now.
 func (s *Server) Pending() []string {
 	witnesses := s.witnesses()
-	pending := s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe())
+	pending := s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe(), s.rebuild.review.Entering)
 	for _, m := range witnesses.Unproven {
 		pending = append(pending, "the enrolment of phone "+m.Label)
 	}
@@ -17,7 +17,7 @@ func (s *Server) Pending() []string {
 // that are known to be away, and reports whether enough phones are connected for the rest to be safe soon.
 func (s *Server) Unsettled() (pending []string, soon bool) {
 	witnesses := s.witnesses()
-	return s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe()), s.clients.CountOnline() >= witnesses.Quorum()
+	return s.members.desk.Pending(witnesses, s.writes.replicator.Unsafe(), s.rebuild.review.Entering), s.clients.CountOnline() >= witnesses.Quorum()
 }
 
 // SecureRecords sends the roster to every connected phone, and gives those of some of its records that are not yet safe.

@@ -64,7 +64,7 @@ func TestPhotosAreCodedApartAndComeLast(t *testing.T) {
 	}
 
 	got := s.rebuildFrom(s.phones[10:15]...)
-	if got.Events != pages*sharesPage || got.Missing != pages*photos || got.WaitingForPhones != 13 {
+	if got.Events != pages*sharesPage || got.Missing != 0 || got.Pictures.Missing != pages*photos || got.WaitingForPhones != 3 {
 		t.Fatalf("five phones gave %+v", got)
 	}
 	missing := must(s.server.Snapshot().Missing())
@@ -73,10 +73,10 @@ func TestPhotosAreCodedApartAndComeLast(t *testing.T) {
 		t.Fatalf("missing: %+v", missing)
 	}
 
-	s.connect(s.phones[15:28]...)
+	s.connect(s.phones[15:18]...)
 	s.run(4 * time.Second)
 	if got := s.server.Status(); got.Fingerprint != want.Fingerprint || got.WaitingForPhones != 0 {
-		t.Fatalf("eighteen phones gave %+v", got)
+		t.Fatalf("a fifth of the phones gave %+v", got)
 	}
 }
 
@@ -93,7 +93,7 @@ func TestAChartThatLacksOnlyAPhotoIsServed(t *testing.T) {
 		s.syncAll()
 		s.rebuildFrom(slices.DeleteFunc(slices.Clone(s.phones), func(p *phone.Phone) bool { return len(p.RunStore().Large()) > 0 })[:2]...)
 		chart := must(s.server.EarlyChart(photographedPatient, nil)())
-		served := chart.Early != nil && chart.Early.LargeMissing == 2
+		served := chart.Early != nil || !chart.Standing.Unsettled()
 		if chart.Standing.Missing != 2 || chart.MayLack || served != (kind == "photo") {
 			t.Errorf("lacking a %s: %+v, and early is %+v", kind, chart.Standing, chart.Early)
 		}

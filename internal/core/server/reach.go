@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/clients"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/operator/move"
 )
 
 // inTouchFor is twice the longest that a connected phone stays silent.
@@ -39,13 +40,30 @@ func (s *Server) MayLackRevocations() bool {
 // Revoked reports whether the server knows that it has been revoked. It then never stamps again.
 func (s *Server) Revoked() bool { return s.terms.Revoked() }
 
-// MoveTo changes the addresses that this server gives to phones.
+// MoveTo says which addresses this server gives to phones. The host calls it several times a second.
 func (s *Server) MoveTo(urls []string) {
-	if slices.Equal(urls, s.cfg.Addresses) {
-		return
-	}
+	changed := !slices.Equal(urls, s.cfg.Addresses)
 	s.cfg.Addresses = urls
-	for _, url := range slices.Backward(urls) {
-		_ = s.addAddress(url) // if no term is open, the next one records it
+	if changed && s.terms.Open() != 0 { // otherwise the next term records them
+		s.giveAddresses()
 	}
+	s.moves.Tend(s.roster, s.clients)
+}
+
+// giveAddresses puts this server's addresses on the roster. A term must be open.
+func (s *Server) giveAddresses() {
+	if len(s.cfg.Addresses) > 0 {
+		s.moves.Arrive(s.now.Mono, s.cfg.Addresses[0], s.roster)
+	}
+	for _, url := range slices.Backward(s.cfg.Addresses) {
+		_ = s.addAddress(url) // the term is open, so it cannot fail
+	}
+}
+
+// Move says which phones may not know this server's address, and which addresses they do know.
+func (s *Server) Move() move.Move {
+	if len(s.cfg.Addresses) == 0 {
+		return move.Move{}
+	}
+	return s.moves.At(s.cfg.Addresses[0], s.roster)
 }

@@ -75,7 +75,7 @@ func TestAPhoneThatKeepsAllIsRefilledOnceItHasRoom(t *testing.T) {
 }
 
 func recallingSite(t *testing.T, pageSize, phones int, maxAge time.Duration) *site {
-	cfg := phone.Config{Recalls: clinic.RelatedKinds, SyncPeriod: onRequest.SyncPeriod, MaxAge: maxAge}
+	cfg := phone.Config{Recalls: clinic.RelatedKinds, SyncPeriod: onRequest.SyncPeriod, MaxAge: maxAge, Strict: true}
 	return newSite(t, server.Config{PageSize: pageSize}, slices.Repeat([]phone.Config{cfg}, phones)...)
 }
 

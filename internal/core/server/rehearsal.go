@@ -1,8 +1,8 @@
 package server
 
 import (
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/model/event"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/model/event"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -14,7 +14,7 @@ import (
 func (s *Server) RejectEvents(ids []event.ID) error {
 	held := s.rebuild.review.IDs()
 	for _, id := range ids {
-		if s.history.HasEvent(id) {
+		if s.history.HasEvent(id) || s.rebuild.review.Entering(id) {
 			return fmt.Errorf("event %s is in a chart already, so it cannot be rejected; if it is false, correct it in the app", id)
 		}
 		if _, found := slices.BinarySearchFunc(held, id, event.ID.Compare); !found {

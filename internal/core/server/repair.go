@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/repair"
+	"lifeboat/internal/core/server/safety/repair"
 	"lifeboat/internal/format/runstore"
 )
 

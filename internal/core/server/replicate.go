@@ -3,10 +3,10 @@ package server
 import (
 	"fmt"
 
-	"lifeboat/internal/core/custody"
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/rebuild/rollcall"
+	"lifeboat/internal/core/server/safety/replication"
+	"lifeboat/internal/core/server/safety/shareplan"
 	"lifeboat/internal/model/event"
 )
 
@@ -54,7 +54,7 @@ func (s *Server) recopy() {
 	}
 	s.eraseRevoked()
 	if s.cfg.NoCustody { // syncs bring every other page
-		s.mend(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)), nil, custody.NewTally(nil))
+		s.mend(s.history.Extent.Minus(s.history.Scattered(history.FewSpans)), nil, shareplan.NewTally(nil))
 		return
 	}
 	shares := s.tendShares()
@@ -64,7 +64,7 @@ func (s *Server) recopy() {
 }
 
 // mend counts the copies of all that is not excused, and has more made where they are too few.
-func (s *Server) mend(excused, sound event.Spans, shares *custody.Tally) {
+func (s *Server) mend(excused, sound event.Spans, shares *shareplan.Tally) {
 	if s.roster.Closed() { // the phones are meant to erase that
 		excused = excused.Union(s.roster.Archived())
 	}
@@ -96,7 +96,6 @@ func (s *Server) Thin() Thin {
 	}
 	t := Thin{Entries: s.writes.recopier.Thin()}
 	if !s.writes.recopier.Stuck() {
-		t.Warning = s.docketWarning()
 		return t
 	}
 	t.Warning = fmt.Sprintf("%d saved records are on fewer than three phones and in too few shares, and the server cannot make more copies. "+
@@ -110,6 +109,7 @@ func (s *Server) Thin() Thin {
 // waitingForCopies counts new writes that are not yet safe, and old ones that are known to have lost their copies.
 func (s *Server) waitingForCopies() int {
 	waiting := s.writes.replicator.Unsafe().Minus(s.history.Void) // no copy is ever made of those
+	waiting = waiting.Minus(s.history.Bare(waiting))
 	if len(s.upkeep.large.CrowdedOut()) > 0 {
 		waiting = waiting.Union(s.upkeep.large.CrowdedOut())
 	}

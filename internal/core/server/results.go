@@ -1,10 +1,10 @@
 package server
 
 import (
-	"lifeboat/internal/core/charts"
-	"lifeboat/internal/core/exposure"
-	"lifeboat/internal/core/report"
-	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/core/server/reading/exposure"
+	"lifeboat/internal/core/server/reading/report"
+	"lifeboat/internal/core/server/rebuild/rollcall"
 )
 
 // What a Server's methods return is defined by the parts that make it. It is named here too, so that a host need

@@ -16,7 +16,12 @@ func (s *Server) releaseLeavers() {
 	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
-	archived := s.roster.Archived().Union(s.roster.Salvaged()) // these need no other phone
+	archived := s.roster.Archived().Union(s.roster.Salvaged()).Union(s.upkeep.large.Elsewhere()) // these need no other phone
+	type release struct {
+		to    *session
+		erase *wire.Erase
+	}
+	var releases []release
 	for c := range s.clients.Online {
 		h := c.Client
 		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(archived)) > 0 || s.working() {
@@ -24,7 +29,7 @@ func (s *Server) releaseLeavers() {
 		}
 		// The phone holds the roster too, which only matters while others are to stay.
 		if pending, _ := s.Unsettled(); len(pending) > 0 && !s.roster.Closed() {
-			return
+			break
 		}
 		if !s.roster.Closed() && s.accessLog.Needs(c) {
 			continue
@@ -48,7 +53,13 @@ func (s *Server) releaseLeavers() {
 		}
 		hopeless := givenUp.Minus(bodies).Minus(broughtBack)
 		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
-			s.send(c, &wire.Erase{Release: held, Last: true, Reported: h.Holdings})
+			releases = append(releases, release{c, &wire.Erase{Release: held, Last: true, Reported: h.Holdings}})
+		}
+	}
+	unsaved := s.UnsavedScraps() // with any that have just been taken
+	for _, r := range releases {
+		if !anyFrom(r.to.Client.Member.Phone, unsaved) {
+			s.send(r.to, r.erase)
 		}
 	}
 }

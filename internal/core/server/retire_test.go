@@ -21,6 +21,9 @@ func (s *site) awaitRetired(p *phone.Phone) {
 	for range 10 {
 		s.run(2 * time.Second)
 		s.syncAll()
+		if s.savesScraps {
+			s.server.NoteScrapsSaved(s.server.Scraps())
+		}
 		if !p.Status().Online {
 			s.connect(p)
 		}

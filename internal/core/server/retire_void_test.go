@@ -58,7 +58,8 @@ func TestALeaversIndexOfVoidEntriesGoesOnceTheirLossIsWrittenOffForGood(t *testi
 	s.run(2 * time.Second)
 	check(t, s.server.AcceptEvents(s.expectReview(3)))
 	s.syncAll()
-	keepOnlyIndexes(s.server.Term(), present...)
+	keepOnlyIndexes(s.server.Roster().Admitted()[0].Term, present...)
+	dropTerm(s.server.Term(), present...) // which has their wrappers
 	s.replaceFor(present...)
 	s.connect(leaver, stayer)
 	s.run(2 * time.Second)

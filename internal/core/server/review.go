@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/acts"
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/recovery"
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/operator/acts"
+	"lifeboat/internal/core/server/rebuild/recovery"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -57,31 +56,6 @@ func (s *Server) takeHeld(c *session, batch *wire.Submit) error {
 	return nil
 }
 
-// offerHeld tells each mirror of the events that are newly held for review.
-func (s *Server) offerHeld() {
-	for _, h := range s.clients.Mirrors {
-		if c := h.Session; c != nil && copiesHeld(c) {
-			for _, offer := range s.rebuild.review.OffersTo(c, s.now.Mono) {
-				s.air.lanes.Add(c, delivery.Routine, delivery.Ready(offer))
-			}
-		}
-	}
-}
-
-// sendHeld gives a mirror those that it asks for.
-func (s *Server) sendHeld(c *session, m *wire.HeldIDs) {
-	if !copiesHeld(c) {
-		return
-	}
-	for _, build := range s.rebuild.review.Batches(m.IDs) {
-		s.air.lanes.Add(c, delivery.Routine, delivery.Message{Build: build})
-	}
-}
-
-func copiesHeld(c *session) bool {
-	return c.Client.Mirror != nil && !c.Client.Member.Revoked && c.Fenced
-}
-
 // listReview puts the ids of newly held events on the roster, so that a replacement knows what it lacks.
 func (s *Server) listReview() {
 	if s.history.Term() == 0 {
@@ -93,7 +67,8 @@ func (s *Server) listReview() {
 	}
 }
 
-// AcceptReviewed stamps held events, which keep their authors and ids. They stay in the store, and stop being listed.
+// AcceptReviewed puts held events in the history. They keep their authors, ids and positions.
+// They stay in the store, and stop being listed.
 func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if s.terms.Open() == 0 {
 		return ErrNotStamping
@@ -106,14 +81,16 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if len(events) != len(ids) {
 		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
 	}
-	entries, events, err := s.rebuild.review.AtOwnPositions(events)
+	entries, events, err := s.rebuild.review.AtOwnPositions(s.rebuild.review.WithoutEntering(events))
 	if err != nil {
 		return err
 	}
 	if events, err = s.fillHoles(events); err != nil {
 		return err
 	}
-	s.writes.replicator.AwaitOutside(s.sealInPlace(entries))
+	if err := s.admitInPlace(entries); err != nil {
+		return err
+	}
 	err = s.rebuild.review.Accept(events, func(e event.Event) event.Position {
 		if s.writes.sequencer.NeedsNewTerm(&e) {
 			s.renewTerm()
@@ -122,6 +99,37 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	})
 	s.Commit()
 	return err
+}
+
+// admitInPlace seals some entries at their own positions, and has them copied. They must be in order.
+func (s *Server) admitInPlace(entries []event.Entry) error {
+	var positions event.Spans
+	for i := range entries {
+		e := &entries[i]
+		positions = positions.Extend(e.Position.Span())
+		if s.history.Void.Has(e.Position) && !e.Detached() { // or a thief could keep an allergy out of the summaries
+			e.Essential = e.Essential || s.isEssential(e.Kind)
+		}
+	}
+	if err := s.admitPositions(positions.Intersect(s.history.Void)); err != nil {
+		return err
+	}
+	s.writes.replicator.AwaitOutside(s.sealInPlace(entries))
+	for i := range entries {
+		s.rebuild.review.NoteSealed(entries[i].ID, entries[i].Position)
+	}
+	return nil
+}
+
+// admitPositions must come before their seals, which no phone would otherwise take.
+func (s *Server) admitPositions(positions event.Spans) error {
+	const mostSpans = 16 << 10
+	for some := range slices.Chunk(positions, mostSpans) {
+		if err := s.announce(roster.Change{Admitted: some}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fillHoles puts back the bodies of those events that have positions already, and returns the others. If any of them
@@ -143,6 +151,9 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 	}
 	s.writes.replicator.AwaitOutside(event.SpansOf(holes...))
 	s.keepOwn(runs)
+	for at, e := range copies {
+		s.rebuild.review.NoteSealed(e.ID, at)
+	}
 	return unstamped, nil
 }
 

@@ -72,8 +72,8 @@ func TestARevokedPhonesStampedWriteWhoseBodyWasLostIsHeldAndCanBeAccepted(t *tes
 
 func TestAHeldCopyThatDiffersFromWhatWasStampedIsNotAccepted(t *testing.T) {
 	s, author, altered := mislaid(t)
-	altered.Kind = "drug_dose"
-	check(t, s.server.ImportForReview(altered))
+	altered.Fields = altered.Fields.WithEdges([]event.ID{{Phone: 9, Boot: 9, Counter: 9}}, nil)
+	check(t, s.server.ImportUndecided(altered, event.Position{}))
 	s.wake(author)
 	s.run(15 * time.Second)
 	if err := s.server.AcceptEvents(s.expectReview(1)); err == nil || !strings.Contains(err.Error(), "differs") {

@@ -3,8 +3,8 @@ package server
 import (
 	"errors"
 
-	"lifeboat/internal/core/custody"
-	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/safety/shareplan"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -13,21 +13,34 @@ import (
 // RevokeServer shuts out a stolen server. What is known to have been stamped by now stays valid, and nothing later is.
 func (s *Server) RevokeServer(root trust.Secret, key trust.Key) error {
 	s.Commit() // so that all that is stamped stays valid
-	switch {
-	case root.Key() != s.roster.Kit().Kit(s.cfg.Identity.Site):
-		return errors.New("that kit belongs to another site, or is not in force; if a change of kit is unfinished, finish it first")
-	case key == s.cfg.Identity.Cert.Key:
-		return errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
-	case s.roster.ServerRevoked(key):
-		return nil // revocations are united, so another would make valid whatever a thief has got onto the roster since
-	case s.rebuilding():
+	if due, err := s.checkRevocation(root, key); !due {
+		return err
+	}
+	if s.rebuilding() {
 		return ErrRebuilding
 	}
+	return s.revokeServer(root, key, nil)
+}
+
+func (s *Server) checkRevocation(root trust.Secret, key trust.Key) (due bool, _ error) {
+	switch {
+	case root.Key() != s.roster.Kit().Kit(s.cfg.Identity.Site):
+		return false, errors.New("that kit belongs to another site, or is not in force; if a change of kit is unfinished, finish it first")
+	case key == s.cfg.Identity.Cert.Key:
+		return false, errors.New("a server cannot revoke itself; start a replacement with the kit, and revoke from there")
+	case s.roster.ServerRevoked(key):
+		return false, nil // revocations are united, so another would make valid whatever a thief has got onto the roster since
+	}
+	return true, nil
+}
+
+// revokeServer does not allow the server any of some positions, even if they are known.
+func (s *Server) revokeServer(root trust.Secret, key trust.Key, but event.Spans) error {
 	s.announceLostEnds() // the revocation may make them void
 	s.listRelics(func(signer trust.Key) bool { return signer == key })
-	held := s.heldSoFar()
+	held := s.heldSoFar().Minus(but)
 	s.makeRoom(len(held.Append(nil)))
-	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key), Roster: s.roster.Vector()}
+	revocation := &roster.Revocation{Key: key, Positions: s.borneOut(key).Minus(but), Roster: s.roster.Vector()}
 	revocation.Sign(root)
 	return s.announce(roster.Change{RevokeServer: revocation, Stamped: held, Bounded: true})
 }
@@ -47,5 +60,5 @@ func (s *Server) borneOut(servers ...trust.Key) event.Spans {
 			claims = append(claims, h.Holdings.Index.Union(h.Shares.Spans()).Union(h.Outbox).FromStart())
 		}
 	}
-	return s.history.Signed(servers...).Union(custody.LayersOf(claims, 2).Top()).Intersect(s.history.Extent)
+	return s.history.Signed(servers...).Union(shareplan.LayersOf(claims, 2).Top()).Intersect(s.history.Extent)
 }

@@ -3,11 +3,9 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/unlock"
 )
 
@@ -51,37 +49,20 @@ func (s *Server) RemoveCarers(names []string) error {
 	return s.ChangeCarers(removed)
 }
 
-// forbidden reports whether a write needs an operator's acceptance because of its phone's role. One that has a stamp
-// was taken while the phone was a carer's. One that an operator has rejected stays out, whatever the role has become.
-func (s *Server) forbidden(id event.ID) bool {
-	return (s.roster.RoleForbids(id) || s.roster.Rejected(id)) && len(s.history.Provable(id)) == 0
-}
-
-// refuseForbidden holds a batch's forbidden writes for review, and marks them so that their phone is told. They may
-// be real care, recorded before the phone heard of its new role.
-func (s *Server) refuseForbidden(b *sequencer.Batch) {
-	for i := range b.Events {
-		if e := &b.Events[i]; b.Faults[i] == nil && e.ID.Phone == b.From.Client.Member.Phone && s.forbidden(e.ID) {
-			s.rebuild.review.Hold(e)
-			b.Faults[i] = wire.ErrHeldForReview
-		}
-	}
-}
-
 // maySend is the table of a client's messages, by the role that each needs. One that has no row is refused.
 // None is logged here: a phone fetches charts that nobody opens, and logs for itself what its user reads.
 func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	switch m.(type) {
-	case *wire.AskChart, *wire.AskCharts, *wire.AskList, *wire.AskStamped, *wire.AskRoll:
+	case *wire.AskChart, *wire.AskCharts, *wire.AskNews, *wire.AskList, *wire.AskStamped, *wire.Confirm:
 		return role.Reads(), true
-	case *wire.HeldIDs:
-		return role.Reads(), true // and only a mirror is answered
+	case *wire.Watch, *wire.Posts, *wire.NextPosts:
+		return true, true // the relay judges each, since a batch that was skipped would spoil the unpacking of the next
 	case *wire.Submit:
-		return true, true // refuseForbidden judges each write, since some may be from before a change of role
-	case *wire.Ping, *wire.Presence, *wire.Report, *wire.Remnants, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
+		return true, true // screenBatch judges each write, since some may be from before a change of role
+	case *wire.Ping, *wire.Table, *wire.Called, *wire.Goodbye, *wire.Report, *wire.Remnants, *wire.LostWrite, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
 		*wire.Listening, *wire.Voids, *wire.Waiting, *wire.Ack, *wire.Chunk, *wire.Got, *wire.Echo,
 		*wire.Begun, *wire.Sample, *wire.KitWord, *wire.NoRoom, *wire.Erased, *wire.LogHeld, *wire.LogSegments,
-		*wire.Accesses, *wire.RivalKeys, *wire.Roster:
+		*wire.Accesses, *wire.RivalKeys, *wire.Roster, *wire.Found, *wire.ProveCarried, *wire.Witness:
 		return true, true // these show no record, and every phone keeps copies
 	}
 	return false, false

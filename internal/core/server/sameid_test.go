@@ -34,10 +34,14 @@ func TestAPhonesWritesAreHeldIfItsCloneHasUsedTheirIDs(t *testing.T) {
 		}
 		var others []event.Event
 		for _, w := range cloned.Outbox() {
-			w.Event.Body, w.Event.Time = []byte(`{"substance":"iodine"}`), w.Event.Time+1
+			w.Event.Body = []byte(`{"substance":"iodine"}`)
 			others = append(others, w.Event)
 		}
 		check(t, s.server.ReceiveWrites(cloned.Key(), others, &server.ReceivedWrites{}))
+		s.run(time.Second)
+		s.restart() // so that they are on the disk alone
+		s.wake(phones[:3]...)
+		s.run(10 * time.Second)
 		s.connect(cloned.Phone)
 		s.run(time.Minute)
 		if held, kept := s.server.Status().ForReview, len(cloned.Outbox()); held != writes || kept != writes {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/model/event"
 )
 

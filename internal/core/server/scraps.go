@@ -1,8 +1,8 @@
 package server
 
 import (
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/rebuild/planner"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"

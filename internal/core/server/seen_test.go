@@ -8,9 +8,9 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 )
 

@@ -1,17 +1,13 @@
 package server
 
 import (
-	"lifeboat/internal/core/charts"
-	"lifeboat/internal/core/delivery"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/reading/charts"
 	"lifeboat/internal/format/wire"
 )
 
-const (
-	// A chart of more weight than this waits until there is room for its answer.
-	largeChart = 2 << 20
-	// catchingUp is the lane for charts and lists that nobody is looking at. It stands still during a rebuild.
-	catchingUp = delivery.Bulk
-)
+// A chart of more weight than this waits until there is room for its answer.
+const largeChart = 2 << 20
 
 // onAskChart first sends the charts under the key's other spellings, so that the phone has them when it has its answer.
 func (s *Server) onAskChart(c *session, m *wire.AskChart) {
@@ -42,12 +38,22 @@ func (s *Server) sendChart(c *session, m wire.AskChart, whole bool) {
 	s.air.lanes.Add(c, delivery.Reading, delivery.Message{Large: s.ChartWeigher(m.Entity)() > largeChart, Build: func() (wire.Message, error) { return answer() }})
 }
 
-// onAskCharts expects a phone to wait for one answer before it asks again.
+// onAskCharts expects a phone to wait for one answer before it asks again as urgently.
 func (s *Server) onAskCharts(c *session, m *wire.AskCharts) {
-	if !c.Fenced || s.air.lanes.Undelivered(c, catchingUp) > charts.MaxQueued {
+	lane := delivery.Completing
+	if m.Urgent {
+		lane = delivery.Gathering
+	}
+	if !c.Fenced || s.air.lanes.Undelivered(c, lane) > charts.MaxQueued {
 		return
 	}
 	s.Commit()
 	answer := s.chartSource(s.standing()).AnswerSeveral(m.Charts)
-	s.air.lanes.Add(c, catchingUp, delivery.Message{Build: func() (wire.Message, error) { return answer() }})
+	s.air.lanes.Add(c, lane, delivery.Message{Large: true, Build: func() (wire.Message, error) {
+		out, err := answer()
+		if err == nil {
+			out.Urgent = m.Urgent
+		}
+		return out, err
+	}})
 }

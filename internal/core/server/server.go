@@ -8,13 +8,18 @@ import (
 	"io"
 	"time"
 
-	"lifeboat/internal/core/checkpoints"
-	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/repair"
-	"lifeboat/internal/core/sitetime"
-	"lifeboat/internal/core/terms"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/known/sitetime"
+	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/operator/move"
+	"lifeboat/internal/core/server/reading/report"
+	"lifeboat/internal/core/server/safety/checkpoints"
+	"lifeboat/internal/core/server/safety/repair"
+	"lifeboat/internal/core/server/stamping/terms"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
@@ -49,6 +54,8 @@ type Config struct {
 	SyncPeriod time.Duration
 	Workers    int // how many jobs the host runs at once
 	Random     io.Reader
+	// Topics gives a write's topics. Without it, hubs are not told which charts the API has just written on.
+	Topics func(*event.Event) []post.Topic
 	// ClosePageAfter is how long a page may stay open at a quiet site. The default is a day.
 	ClosePageAfter time.Duration
 	// HandoverKeys open what phones lock for the site's servers. The first is that of this server's kit, and the rest are
@@ -67,6 +74,10 @@ type Config struct {
 	Release string
 	// Stopped is set if the store is only being read. No more history can come, so none is held back to await it.
 	Stopped bool
+	// Mirrored goes with Stopped if the store is a running mirror's. LogElsewhere then takes what would go in the access log, and
+	// is told whether it is a reading that may be made over and over.
+	Mirrored     *report.Mirrored
+	LogElsewhere func(e access.Entry, routine bool)
 	// Disk names the store: it stays the same across restarts, and differs in a copy or a restored backup.
 	Disk string
 }
@@ -106,9 +117,11 @@ type Server struct {
 	openPage    openPage
 	leaving     leaving
 	rivalKeys   rivalKeys
+	moves       *move.Watch
 	groupsDealt bool   // a phone of 0.7.0 has been given its groups' secrets, and the roster is yet to say so
 	lateDeal    int64  // as stored under lateDealKey, in Unix milliseconds
 	caller      string // whose request is being run; see OnBehalfOf
+	door        admission.Door
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
 	watcher     func(Standing, func() int) // see WatchStanding
@@ -131,7 +144,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, store: st, fileCache: fileCache, began: now.Mono}
+	s := &Server{cfg: cfg, store: st, fileCache: fileCache, began: now.Mono, moves: move.Open(st)}
 	s.clock = sitetime.NewClock(now, cfg.Identity.Founded)
 	s.now = &s.clock.Now
 	members := roster.Load(st, cfg.Identity.Site)
@@ -150,6 +163,7 @@ func (s *Server) Tick(now clock.Now) {
 	s.watchTransfers()
 	s.watchSessions()
 	s.watchDisk()
+	s.reads.news.Tidy(s.now.Mono)
 }
 
 // Drain ends a batch of inputs. Everything stamped in the batch is committed as one run.
@@ -178,11 +192,13 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.spreadCopies()
 		s.recopy()
 		s.spreadLarge()
+		s.writes.replicator.CallMirrors()
 		s.sendReceipts()
-		s.writes.receipts.TellSafe(s.air.hush.On())
+		s.writes.receipts.TellSafe()
 		s.compactPages()
+		s.relay.Tend()
 		s.sendLists()
-		s.upkeep.syncer.Serve(s.routineMustWait)
+		s.upkeep.syncer.Serve(s.syncsMustWait)
 		s.publish()
 		s.tendAccessLog()
 	}
@@ -191,6 +207,8 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.pump()
 	s.unpackBatches()
 	s.absorb()
+	s.unwrap()
+	s.watchPictures()
 	s.noteSent(s.out.Urgent)
 	s.noteSent(s.out.Durable)
 	out := s.out

@@ -1,7 +1,11 @@
 package server
 
 import (
+	"encoding/hex"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/trust"
@@ -28,10 +32,27 @@ func (s *Server) noteServer(cert trust.Cert) {
 	_ = s.announce(change) // the term is open, so it cannot fail
 }
 
+// DescribeServer records what a server on the roster first said of itself, so that operators can tell it from the others.
+func (s *Server) DescribeServer(key trust.Key, machine string, mirror bool) {
+	const longestMachine = 64
+	note := func(name, value string) {
+		if name += hex.EncodeToString(key[:]); s.roster.Setting(name) == "" && s.roster.KnowsServer(key) {
+			_ = s.record(roster.Change{Set: &roster.Setting{Name: name, Value: value, Default: true}}) // with no term open, it is tried again
+		}
+	}
+	if machine != "" && len(machine) <= longestMachine && utf8.ValidString(machine) && !strings.ContainsFunc(machine, unicode.IsControl) {
+		note(roster.SettingMachine, machine)
+	}
+	if mirror {
+		note(roster.SettingIsMirror, "yes")
+	}
+}
+
 // Key is this server's.
 func (s *Server) Key() trust.Key { return s.cfg.Identity.Cert.Key }
 
-// CopiedBy reports whether the server with a key is connected as a spare or a mirror.
+// CopiedBy reports whether the server with a key is connected as a spare or a mirror, and has said in this term what it
+// holds. From then on, this server is rebuilding for as long as it lacks any of that.
 func (s *Server) CopiedBy(key trust.Key) bool {
-	return slices.ContainsFunc(s.clients.Mirrors, func(h *client) bool { return *h.Mirror == key && h.Session != nil })
+	return slices.ContainsFunc(s.clients.Mirrors, func(h *client) bool { return *h.Mirror == key && h.Session != nil && h.Session.Fenced })
 }

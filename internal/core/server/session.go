@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/admission"
-	"lifeboat/internal/core/clients"
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/rebuild/rollcall"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 )
@@ -82,11 +82,15 @@ func (s *Server) weighMessage(c *session, m wire.Message) {
 		ReceiptsComing:  s.writes.receipts.Owes(c) || !s.air.lanes.Idle(c, delivery.Prompt),
 		IsUnaskedWrites: unasked,
 	})
+	s.relay.Attend(c)
 }
 
 func (s *Server) onEcho(c *session, m *wire.Echo) {
 	if !c.Fenced { // it speaks of an earlier welcome
 		return
+	}
+	if s.air.hush.Untold(c) {
+		s.pong(c)
 	}
 	switch fresh := s.roll.Echoed(c, m); {
 	case fresh == nil:
@@ -107,29 +111,32 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.Ping:
 		s.pong(c)
 		s.pollRevoked(c)
-	case *wire.Presence:
-		c.Presence = *m
-		if m.Last {
-			s.sendNow(c, m)
-		}
+	case *wire.Watch, *wire.Posts, *wire.NextPosts, *wire.Table, *wire.Confirm, *wire.Called, *wire.Goodbye:
+		return s.relay.Receive(c, m)
 	case *wire.Report:
 		return s.onReport(c, m)
 	case *wire.Remnants:
 		c.Remnants = m.Kept
+	case *wire.LostWrite:
+		s.onLostWrite(c, m)
 	case *wire.Submit:
 		return s.onSubmit(c, m, false)
 	case *wire.Carrying:
-		return s.writes.holders.Listed(c, m, s.afterRebuild())
+		return s.onCarrying(c, m)
+	case *wire.Witness:
+		return s.onWitness(c, m)
+	case *wire.ProveCarried:
+		return s.onProveCarried(c, m)
 	case *wire.CopiedLocked:
 		c.Client.CopiedLocked = c.Client.Contact
+	case *wire.Found:
+		s.onFound(c, m)
 	case *wire.Timed:
 		s.members.hubs.Timed(c, m)
 	case *wire.Listening:
 		return s.members.hubs.Heard(c, m)
 	case *wire.Voids:
 		s.takeVoids(c, m)
-	case *wire.HeldIDs:
-		s.sendHeld(c, m)
 	case *wire.Waiting:
 		s.onWaiting(c, m)
 	case *wire.Ack:
@@ -156,12 +163,12 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		s.onAskChart(c, m)
 	case *wire.AskCharts:
 		s.onAskCharts(c, m)
+	case *wire.AskNews:
+		return s.onAskNews(c, m)
 	case *wire.AskStamped:
 		return s.onAskStamped(c, m)
-	case *wire.AskRoll:
-		s.onAskRoll(c, m)
 	case *wire.AskList:
-		s.reads.lister.Ask(c, m)
+		s.onAskList(c, m)
 	case *wire.LogHeld, *wire.LogSegments, *wire.Accesses:
 		return s.accessLog.Receive(s.now.Mono, s.terms.Open(), c, m)
 	case *wire.Roster: // the phone has had these from its peers
@@ -205,6 +212,7 @@ func (s *Server) forget(c *session) {
 		s.upkeep.syncer.Cut(c)
 		s.setReady(h, false)
 	}
+	s.relay.Closed(c)
 	s.resetSession(c)
 }
 
@@ -214,13 +222,14 @@ func (s *Server) resetSession(c *session) {
 	s.writes.outboxes.Reset(c)
 	s.writes.holders.Reset(c)
 	s.writes.intake.Reset(c)
+	s.writes.blobs.Reset(c)
 	s.air.lanes.Reset(c)
 	s.reads.chartRequests.Reset(c)
 	s.upkeep.shares.Reset(c)
 	s.upkeep.syncer.Reset(c)
 	s.upkeep.caveatsTold.Reset(c)
-	s.rebuild.review.Reset(c)
 	s.roll.Reset(c)
+	s.relay.Reset(c)
 	s.writes.replicator.Reset(c)
 	s.writes.receipts.Reset(c)
 }
@@ -231,8 +240,6 @@ func (s *Server) watchSessions() {
 	}
 	s.watched = s.now.Mono
 	s.reinstatePhones()
-	s.roll.WatchSilences()
-	s.roll.TellVisitors(s.sendNow)
 	records := s.roster.Vector().Len()
 	for _, conn := range slices.Sorted(maps.Keys(s.sessions)) {
 		if c := s.sessions[conn]; s.now.Mono-c.LastHeard > silenceLimit && s.cfg.Rehearsal == nil {

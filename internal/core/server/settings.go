@@ -18,6 +18,11 @@ func (s *Server) Set(name, value string) error {
 	return s.announce(roster.Change{Set: &roster.Setting{Name: name, Value: value}})
 }
 
+// SetDefault gives a setting a value that no operator chose. It replaces nothing.
+func (s *Server) SetDefault(name, value string) error {
+	return s.announce(roster.Change{Set: &roster.Setting{Name: name, Value: value, Default: true}})
+}
+
 // countVote takes a phone's vote on the time. That needs no term, so that a term's number can go by it.
 func (s *Server) countVote(c *session, reading wire.ClockReading) {
 	if c.Client.Mirror != nil || c.Client.Member.Revoked {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -41,6 +42,7 @@ type site struct {
 	// afterJob sees the server between a job and the next Drain, as a host's reader may.
 	afterJob func()
 	// jobsInATick, if set, makes the server's workers slow.
+	savesScraps           bool // the operator does, while a phone is awaited
 	jobsInATick, jobsDone int
 	jobs                  []server.Job
 }
@@ -122,7 +124,11 @@ func (s *site) step() (busy bool) {
 			continue
 		}
 		out := p.Drain(s.now)
-		if out.Hangup != nil {
+		if errors.Is(out.Hangup, phone.ErrOtherWrites) {
+			s.unplug(p)
+			s.connect(p)
+			continue
+		} else if out.Hangup != nil {
 			s.t.Fatalf("%s hung up: %v", p.Status().Self.Name, out.Hangup)
 		}
 		for _, n := range out.Notices {

@@ -17,7 +17,7 @@ func TestWritesThatAwaitReviewAreNoHoleHoweverMany(t *testing.T) {
 	s.run(time.Second)
 	for range 5000 {
 		e.ID.Counter++
-		check(t, s.server.ImportForReview(e))
+		check(t, s.server.ImportUndecided(e, event.Position{}))
 	}
 	check(t, s.server.AcceptEvents([]event.ID{e.ID}))
 	s.run(time.Second)

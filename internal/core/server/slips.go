@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 )
@@ -17,17 +17,22 @@ func (s *Server) Invite(name, ward string, override bool) (wire.Invitation, erro
 	return s.MakeSlip(Slip{Name: name, Ward: ward, Override: override})
 }
 
+// CheckSlip says why no slip can be made in a name and a ward, if none can.
+func (s *Server) CheckSlip(name, ward string) error {
+	if err := admission.CheckNames(name, ward); err != nil {
+		return err
+	}
+	return s.members.slips.CheckNameFree(name)
+}
+
 // MakeSlip makes a one-use invitation, and cancels any earlier one in the name, whichever server made it.
 func (s *Server) MakeSlip(slip Slip) (wire.Invitation, error) {
 	name := slip.Name
-	if err := admission.CheckNames(name, slip.Ward); err != nil {
+	if err := s.CheckSlip(name, slip.Ward); err != nil {
 		return wire.Invitation{}, err
 	}
 	if len(s.cfg.Addresses) == 0 {
 		return wire.Invitation{}, errors.New("the server has no address to give to phones")
-	}
-	if err := s.members.slips.CheckNameFree(name); err != nil {
-		return wire.Invitation{}, err
 	}
 	if _, err := s.cancelSlips(name); err != nil {
 		return wire.Invitation{}, err

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/admission"
+	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/wire"
 )
 

@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/reading/report"
 )
 
 // Snapshot is cheap to take.

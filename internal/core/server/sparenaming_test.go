@@ -3,8 +3,8 @@ package server
 import (
 	"testing"
 
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/replication"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"

@@ -14,6 +14,8 @@ func TestALeaderThatBecomesTheSpareHandsOverWhatItHeldForReview(t *testing.T) {
 	const written = wire.MaxBatch + 1
 	s, phones := working(t, "a", "b", "c", "gone")
 	check(t, s.server.Revoke("gone"))
+	s.run(time.Second)
+	s.putAway(phones[:3]...) // so no wrapper is copied
 	for i := range written {
 		must(phones[3].Write(s.now, pressure(i)))
 	}

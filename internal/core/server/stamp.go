@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"lifeboat/internal/core/admission"
-	"lifeboat/internal/core/replication"
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/safety/replication"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
@@ -39,12 +39,13 @@ func (s *Server) takeBatches(c *session) {
 			s.drop(c)
 			return
 		case c.Client.Member.Revoked:
-			s.rebuild.review.HoldWrites(c.Client.Member.Phone, b.Events)
+			_ = s.screenBatch(b) // it keeps its writes, and is asked for them again
 		case c.NoRoom: // with no term open it fails, and the phone is asked again in the next
 			_ = s.ReceiveWrites(c.Client.Member.Key, b.Events, &ReceivedWrites{})
 		case !s.stampBatch(b):
 			return
 		}
+		s.wantBlobs(b)
 		if !b.Asked {
 			continue
 		}
@@ -63,8 +64,7 @@ func (s *Server) noteHandedOver(c *session, ago time.Duration) {
 
 // stampBatch reports whether the term and the session lasted to the end of the batch. If not, the phone sends the rest again.
 func (s *Server) stampBatch(b *sequencer.Batch) bool {
-	s.refuseForbidden(b)
-	if s.refuseRivals(b) != nil {
+	if s.screenBatch(b) != nil {
 		s.drop(b.From)
 		return false
 	}
@@ -158,6 +158,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 	e.Seen = s.writes.sequencer.Reached()
 	at := s.place(e)
 	s.Commit()
+	s.relay.NoteOutside(&e, at)
 	s.writes.replicator.NoteOutside(at, e.Body)
 	s.writes.replicator.AwaitOutside(event.Spans{at.Span()})
 	return e.ID, nil

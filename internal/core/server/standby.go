@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/acts"
+	"lifeboat/internal/core/server/operator/acts"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
 )

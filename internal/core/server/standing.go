@@ -3,9 +3,9 @@ package server
 import (
 	"slices"
 
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/report"
-	"lifeboat/internal/core/rollcall"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/reading/report"
+	"lifeboat/internal/core/server/rebuild/rollcall"
 	"lifeboat/internal/model/silence"
 )
 
@@ -22,7 +22,10 @@ func (s *Server) rebuilding() bool { return s.shortfall() == Rebuilding }
 
 // gathering reports whether anything is still being fetched or filed, or the roll call has not had its chance.
 func (s *Server) gathering() bool {
-	if !s.roll.Review() {
+	if s.cfg.Mirrored != nil { // its copy is all that there is, and its leader has called the roll
+		return false
+	}
+	if !s.roll.Review() || s.rebuild.review.Unwrapping() {
 		return true
 	}
 	if s.terms.Open() == 0 {
@@ -31,10 +34,19 @@ func (s *Server) gathering() bool {
 	return s.working() || s.stillFilling() || s.stillProving()
 }
 
+// LastCheckDue reports whether old pages are still to be decoded, or compared with a checkpoint as they have been decoded.
+func (s *Server) LastCheckDue() bool { return s.ledger.Deferring() || s.checkpoints.Provisional() }
+
+// InLastCheck reports whether that is all that is left of a rebuild. It ends by itself.
+func (s *Server) InLastCheck() bool { return s.LastCheckDue() && !s.rebuilding() }
+
 func (s *Server) rollCall() rollcall.Result {
 	roll := s.roll.Call(s.members.founding.Founder(), s.members.clones.Revenant)
 	unmatched, doubted := s.checkpoints.Exceptions()
 	roll.Except = append(roll.Except, unmatched...)
+	if s.LastCheckDue() {
+		roll.Except = append(roll.Except, report.LastCheck)
+	}
 	roll.Except = append(roll.Except, s.members.founding.Exceptions(s.cfg.Copy)...)
 	if s.cfg.Stopped && len(s.Damage()) > 0 { // a running server mends its disk from the phones
 		roll.Except = append(roll.Except, "whatever this folder has lost, since it is damaged; see `lifeboat verify`")
@@ -64,31 +76,38 @@ func (s *Server) stateNow() State {
 
 func (s *Server) standing() Standing {
 	roll := s.rollCall()
-	return s.shown(report.StandingOf(s.history, report.Evidence{
+	standing := report.StandingOf(s.history, report.Evidence{
 		Roll:      roll,
 		Silences:  s.silences(roll),
 		Shortfall: s.shortfall(),
 		Voided:    s.rebuild.salvager.Voided().Len(),
 		Review:    slices.Concat(s.rebuild.review.Exceptions(), s.rebuild.voucher.Exceptions(), s.members.desk.Exceptions()),
 		HeldBack:  s.holdingBack(),
-	}))
+
+		PicturesComing: s.picturesComing(),
+	})
+	if s.cfg.Mirrored != nil {
+		standing = s.cfg.Mirrored.Standing(standing, s.ledger.View().Events())
+	}
+	return s.shown(standing)
 }
 
 // WatchStanding is for a harness. It has a function see every standing that vouches for the history, whoever asked for it,
-// with a way to count the events that the server then holds. The function sees most other standings too.
+// with a way to count the events that the server then holds, or lists as pictures that are coming. The function sees most other
+// standings too.
 func (s *Server) WatchStanding(watcher func(standing Standing, events func() int)) {
 	s.watcher = watcher
 }
 
 func (s *Server) shown(standing Standing) Standing {
 	if s.watcher != nil {
-		s.watcher(standing, func() int { return s.ledger.View().Events() })
+		s.watcher(standing, func() int { return s.ledger.View().Events() + s.picturesOnTheirWay() })
 	}
 	return standing
 }
 
 // silences is all that may hide a dose from a chart: silent phones, records that await review, and skipped writes.
 func (s *Server) silences(roll rollcall.Result) []silence.Silence {
-	all := append(s.roll.Silences(roll, s.checkpoints.LeftAt), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
+	all := append(s.relay.Silences(len(roll.Unheard) > 0), s.rebuild.review.Silences(s.clock.Believed(), s.heldChartKeys)...)
 	return append(all, history.SkippedDoses(s.skippedWrites())...)
 }

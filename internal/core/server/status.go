@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/reading/report"
 )
 
 // Status is quick enough to call many times a second.
@@ -11,9 +11,10 @@ func (s *Server) Status() Status {
 	standing := s.standing()
 	view := s.ledger.View()
 	st := Status{
-		Standing:         standing,
+		Standing:         standing.WithPictures(),
+		Pictures:         s.pictureStatus(standing.Pictures),
 		Events:           view.Events(),
-		Fingerprint:      view.DecodedFingerprint(),
+		Fingerprint:      view.QuickFingerprint(),
 		Site:             s.cfg.Identity.SiteName,
 		Stamping:         s.terms.Open() != 0,
 		Positions:        s.history.Stamped().Len(),

@@ -1,16 +1,16 @@
 package server
 
 import (
-	"lifeboat/internal/core/delivery"
-	"lifeboat/internal/core/keeping"
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/safety/sharebook"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
 // This file joins packages keeping and syncs to the other parts.
 
-// DefaultAbsentAfter is described in package keeping.
-const DefaultAbsentAfter = keeping.DefaultAbsentAfter
+// DefaultAbsentAfter is described in package sharebook.
+const DefaultAbsentAfter = sharebook.DefaultAbsentAfter
 
 // syncHost is the server as its syncer sees it.
 type syncHost struct{ s *Server }
@@ -39,7 +39,7 @@ func (o syncHost) End(c *session, last *wire.Synced) {
 }
 
 // tendShares is the shares' part in a census of copies.
-func (s *Server) tendShares() keeping.Census {
+func (s *Server) tendShares() sharebook.Census {
 	census := s.upkeep.accounts.TakeCensus()
 	if len(s.writes.replicator.Unsafe().Intersect(s.upkeep.accounts.Thick())) > 0 {
 		s.writes.replicator.Recount()
@@ -54,7 +54,7 @@ func (s *Server) tendShares() keeping.Census {
 	return census
 }
 
-func (s *Server) onMeasured(m keeping.Measured) {
+func (s *Server) onMeasured(m sharebook.Measured) {
 	if m.Err != nil {
 		s.discard(m.Item, m.Err)
 	}
@@ -63,8 +63,10 @@ func (s *Server) onMeasured(m keeping.Measured) {
 
 func (s *Server) spreadLarge() {
 	if s.upkeep.large.Due(s.rebuild.planner.Busy() || s.ledger.Behind()) {
-		s.upkeep.large.Spread(s.rebuild.fetcher.CodedLarge(), s.awaitingReports())
+		s.upkeep.large.Spread(s.rebuild.fetcher.CodedLarge(), s.awaitingReports() || s.fetchingPictures())
+		s.upkeep.large.TellElsewhere(s.writes.receipts.Pending)
 	}
+	s.findPictures()
 }
 
 // eraseRevoked tells each revoked phone that is connected what it may erase, once the rebuild has had what it needs.

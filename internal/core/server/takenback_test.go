@@ -52,3 +52,9 @@ func TestAReviewKeepsTheOrderThoughManyPhonesSentAWriteAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAReviewKeepsTheOrderThoughEveryPhoneOfASiteSentAWriteAgain(t *testing.T) {
+	if !acceptedInPlaceAfter(t, 180) {
+		t.Error("the accepted record is listed last")
+	}
+}

@@ -27,9 +27,7 @@ func (s *Server) openTerm() {
 	s.accessLog.Begin(s.terms.Open())
 	s.cfg.New = false
 	sessions := s.leaveTerm()
-	for _, url := range slices.Backward(s.cfg.Addresses) {
-		_ = s.addAddress(url) // the term is open, so it cannot fail
-	}
+	s.giveAddresses()
 	s.publishHandoverKey()
 	s.publishNoteKey()
 	s.restateClones()

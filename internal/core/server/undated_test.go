@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/model/event"
 )
 

@@ -1,6 +1,6 @@
 package server
 
-import "lifeboat/internal/core/history"
+import "lifeboat/internal/core/server/known/history"
 
 // knownUnsent is the writes with no stamp that charts must allow for. In a rebuild there are none until the outboxes
 // have come, since most are on their way, and no chart is vouched for yet.

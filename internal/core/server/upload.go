@@ -4,10 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"lifeboat/internal/core/holders"
-	"lifeboat/internal/core/planner"
-	"lifeboat/internal/core/review"
-	"lifeboat/internal/core/transfer"
+	"lifeboat/internal/core/server/air/transfer"
+	"lifeboat/internal/core/server/outage/reclaim"
+	"lifeboat/internal/core/server/rebuild/planner"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/core/server/stamping/blobs"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -17,7 +18,7 @@ import (
 // A phone decodes its slice and codes part of it again. If a busy one were given up on, that work would be wasted.
 const cuttingTakes = 2 * time.Second
 
-// An upload is what a client has been asked for: history, a batch of its outbox, carried writes, excluded runs, or the directory.
+// An upload is what a client has been asked for: history, a batch of its outbox, a picture, carried writes, excluded runs, or the directory.
 type upload struct {
 	transfer.Upload
 	session *session
@@ -26,7 +27,8 @@ type upload struct {
 	proofs    bool              // it is symbols, and their proofs were asked for too
 	scraps    bool              // it is symbols that no rebuild has asked for
 	excluded  *review.Ask       // if it is runs that a revocation excludes
-	carried   *holders.Ask      // if it is other phones' writes
+	carried   *reclaim.Ask      // if it is other phones' writes
+	blob      *blobs.Want       // if it is a picture
 	directory directoryAsk      // if it is parts of the directory, or checkpoints
 	parts     directory.Holding // which those are
 }
@@ -36,7 +38,7 @@ func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 func (u *upload) isHistory() bool { return len(u.pieces) > 0 && !u.scraps }
 
 func (u *upload) isOutbox() bool {
-	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil
+	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil && u.blob == nil
 }
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
@@ -47,8 +49,12 @@ func (s *Server) startUpload(u *upload, kind transfer.Kind) (wire.Read, time.Dur
 	u.Subject = u.session.Client
 	u.Private = u.isOutbox() || u.carried != nil
 	u.Kept = u.isOutbox()
+	u.Awaited = u.directory == forGuide
 	if u.carried != nil {
 		u.Subject = [2]any{u.session.Client, u.carried.IDs[0]}
+	}
+	if u.blob != nil {
+		u.Subject, u.Private, u.Expected = [2]any{u.session.Client, u.blob.ID}, true, u.blob.Size
 	}
 	if u.isHistory() {
 		u.Subject = u.pieces[0].Page()
@@ -90,6 +96,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		start(s, s.rebuild.salvager.Gather(c.Client, u.excluded, answer))
 	case u.carried != nil:
 		s.openCarried(u.carried, answer)
+	case u.blob != nil:
+		return s.takeBlob(*u.blob, answer)
 	case u.directory != 0:
 		s.takeDirectory(c.Client, u.directory, answer)
 	default:

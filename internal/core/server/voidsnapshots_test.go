@@ -14,7 +14,7 @@ import (
 )
 
 // withSnapshotsBeyondARevocation is a site whose first server was revoked by one that had heard of none of its pages.
-// The late phones, which are still away, have some allergies in their snapshots, one for each page covered, and no runs.
+// The late phones, which are still away, have no runs. Their snapshots have an allergy for each page covered, and notesSaved.
 func withSnapshotsBeyondARevocation(t *testing.T) (s *site, late []*phone.Phone, saved int) {
 	s = newSite(t, shortPaged)
 	disks := s.enrolOnDisks(3, phone.Config{})
@@ -30,8 +30,11 @@ func withSnapshotsBeyondARevocation(t *testing.T) (s *site, late []*phone.Phone,
 	s.revokeFirstServerLater()
 	parts := late[0].SnapshotAndCounts()
 	section := parts[slices.IndexFunc(parts, func(p directory.Part) bool { return p.Name.Kind.IsSection() })]
-	return s, late, int(section.Name.Span[0].To) / shortPage
+	return s, late, int(section.Name.Span[0].To)/shortPage + notesSaved
 }
+
+// notesSaved is the long stay's last note, and the short stay's two.
+const notesSaved = 3
 
 func (s *site) revokeFirstServerLater() {
 	s.run(10 * time.Second)
@@ -54,7 +57,7 @@ func TestASnapshotBeyondARevocationIsReviewed(t *testing.T) {
 	s.connect(late...)
 	s.run(10 * time.Second)
 	if n := len(s.server.ForReview()); n != saved {
-		t.Fatalf("%d events are held, and there were %d allergies", n, saved)
+		t.Fatalf("%d events are held, and the snapshot had %d", n, saved)
 	}
 	s.syncAll() // which must not replace those snapshots
 	s.replace()
@@ -62,8 +65,8 @@ func TestASnapshotBeyondARevocationIsReviewed(t *testing.T) {
 	s.run(10 * time.Second)
 	check(t, s.server.AcceptEvents(s.server.HeldForReview().IDs()))
 	s.run(5 * time.Second)
-	if n := allergies(must(s.server.Chart(longStay)())); n != saved {
-		t.Errorf("the next server accepts them, and has %d of %d", n, saved)
+	if n := allergies(must(s.server.Chart(longStay)())); n != saved-notesSaved {
+		t.Errorf("the next server accepts them, and has %d of %d", n, saved-notesSaved)
 	}
 }
 
@@ -74,7 +77,7 @@ func TestASnapshotBeyondARevocationIsReviewedFromAFile(t *testing.T) {
 	}
 	held, stamps := len(s.server.ForReview()), len(must(s.server.HeldForReview().Voids()))
 	if held != saved || stamps != held {
-		t.Errorf("%d events are held, %d with their positions, and there were %d allergies", held, stamps, saved)
+		t.Errorf("%d events are held, %d with their positions, and the snapshot had %d", held, stamps, saved)
 	}
 }
 

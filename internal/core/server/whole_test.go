@@ -345,6 +345,7 @@ func TestAReplacementKnowsWhatWasHeldForReview(t *testing.T) {
 	check(t, s.server.Revoke("stolen"))
 	s.allergy(phones[3])
 	s.wake(phones[3])
+	dropTerm(s.server.Term(), s.phones...) // which has its wrapper
 	s.replace()
 	s.wake(phones[:3]...)
 	s.expectException("1 events that an earlier server held for review")

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/model/event"
 )
 

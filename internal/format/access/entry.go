@@ -1,6 +1,7 @@
 package access
 
 import (
+	"encoding/binary"
 	"strings"
 	"time"
 
@@ -109,4 +110,17 @@ func (r *Repeats) IsRepeat(e Entry) bool {
 	}
 	r.last[e] = now
 	return false
+}
+
+// UnsentPrefix begins the key under which a phone or a mirror stores an entry of its own, until a server has made that safe.
+// The entry's number follows, in 8 big-endian bytes.
+const UnsentPrefix = "plog"
+
+// UnsentNumber reads such a key.
+func UnsentNumber(key string) (number uint64, ok bool) {
+	rest, ok := strings.CutPrefix(key, UnsentPrefix)
+	if !ok || len(rest) != 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64([]byte(rest)), true
 }

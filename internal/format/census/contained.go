@@ -37,3 +37,13 @@ func (c Contained) Keep(entity event.Entity, history []event.Entry, recent int) 
 	}()
 	return c.Care.Keep(entity, history, recent)
 }
+
+// Carry implements Care.
+func (c Contained) Carry(entity event.Entity, history []event.Entry, inUse bool) (carry []bool) {
+	defer func() {
+		if recover() != nil {
+			carry = slices.Repeat([]bool{true}, len(history))
+		}
+	}()
+	return c.Care.Carry(entity, history, inUse)
+}

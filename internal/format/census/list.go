@@ -43,20 +43,26 @@ type Line struct {
 type List struct {
 	_      struct{} `cbor:",toarray"`
 	Header Header
-	Lines  []Line // in order of type, then key
+	Lines  []Line  // in order of type, then key
+	Limits *Limits // nil unless it is early
 }
 
-func compareEntities(a, b event.Entity) int {
+// CompareEntities is the order of a list's lines.
+func CompareEntities(a, b event.Entity) int {
 	return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
 }
 
 // Find gives an entity's line, if its chart is in use.
 func (l *List) Find(entity event.Entity) (Line, bool) {
-	i, found := slices.BinarySearchFunc(l.Lines, entity, func(line Line, entity event.Entity) int { return compareEntities(line.Entity, entity) })
+	i, found := l.indexOf(entity)
 	if !found {
 		return Line{}, false
 	}
 	return l.Lines[i], true
+}
+
+func (l *List) indexOf(entity event.Entity) (int, bool) {
+	return slices.BinarySearchFunc(l.Lines, entity, func(line Line, entity event.Entity) int { return CompareEntities(line.Entity, entity) })
 }
 
 // digest is what is signed: the SHA-256 of the list's encoding, with a signature of zeros.
@@ -71,6 +77,7 @@ type Changes struct {
 	_      struct{} `cbor:",toarray"`
 	From   Edition  // zero if they start from an empty list
 	Header Header
+	Limits *Limits
 	// Steps has a number for each line of the old list: dropped, or 1 more than how many entries it has gained in the
 	// new list's term. Nearly all of a routine change is here, at under a byte a line once deflated.
 	Steps []uint32
@@ -81,17 +88,21 @@ const dropped = 0
 
 // Since gives the changes from an earlier list, which may be empty.
 func (l *List) Since(old *List) Changes {
-	changes := Changes{From: old.Header.Edition, Header: l.Header, Steps: make([]uint32, len(old.Lines))}
-	stepped := map[event.Entity]bool{}
+	changes := Changes{From: old.Header.Edition, Header: l.Header, Limits: l.Limits, Steps: make([]uint32, len(old.Lines)), Lines: slices.Clone(l.Lines[:0])}
+	lines := l.Lines // both lists are in order
 	for i, was := range old.Lines {
-		now, listed := l.Find(was.Entity)
-		gained := now.Tally.Held.Len() - was.Tally.Held.Len()
-		if listed && gained >= 0 && was.grown(l.Header.Edition.Term, uint32(gained)).equal(now) {
-			changes.Steps[i] = uint32(gained) + 1
-			stepped[was.Entity] = true
+		for ; len(lines) > 0 && lines[0].Entity != was.Entity && CompareEntities(lines[0].Entity, was.Entity) < 0; lines = lines[1:] {
+			changes.Lines = append(changes.Lines, lines[0])
+		}
+		if len(lines) == 0 || lines[0].Entity != was.Entity {
+			continue
+		}
+		gained := lines[0].Tally.Held.Len() - was.Tally.Held.Len()
+		if gained >= 0 && was.grown(l.Header.Edition.Term, uint32(gained)).equal(lines[0]) {
+			changes.Steps[i], lines = uint32(gained)+1, lines[1:]
 		}
 	}
-	changes.Lines = slices.DeleteFunc(slices.Clone(l.Lines), func(line Line) bool { return stepped[line.Entity] })
+	changes.Lines = append(changes.Lines, lines...)
 	return changes
 }
 
@@ -104,13 +115,17 @@ func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
 	if len(changes.Steps) != len(old) {
 		return nil, ErrMismatch
 	}
-	next := &List{Header: changes.Header, Lines: append([]Line{}, changes.Lines...)}
+	next := &List{Header: changes.Header, Limits: changes.Limits, Lines: make([]Line, 0, len(old)+len(changes.Lines))}
+	added := slices.SortedFunc(slices.Values(changes.Lines), func(a, b Line) int { return CompareEntities(a.Entity, b.Entity) })
 	for i, step := range changes.Steps {
+		for len(added) > 0 && CompareEntities(added[0].Entity, old[i].Entity) < 0 {
+			next.Lines, added = append(next.Lines, added[0]), added[1:]
+		}
 		if step != dropped {
 			next.Lines = append(next.Lines, old[i].grown(next.Header.Edition.Term, step-1))
 		}
 	}
-	slices.SortFunc(next.Lines, func(a, b Line) int { return compareEntities(a.Entity, b.Entity) })
+	next.Lines = append(next.Lines, added...)
 	if !server.Signed(forList, next.digest(), next.Header.Signature) {
 		return nil, ErrMismatch
 	}

@@ -75,6 +75,13 @@ func (t *Taker) record(entity event.Entity, v verdict) error {
 	return t.noteDependent(entity, v.read)
 }
 
-// InUse is the entities that the last round found to be in use. With the dependents, they are all that a new Taker needs
-// to carry on from there.
-func (t *Taker) InUse() []event.Entity { return slices.SortedFunc(maps.Keys(t.uses), compareEntities) }
+// InUse is the entities that the last round found to be in use, and any that the next is to consider. With the dependents,
+// they are all that a new Taker needs to carry on from there.
+func (t *Taker) InUse() []event.Entity {
+	all := slices.AppendSeq(slices.Clone(t.unjudged), maps.Keys(t.uses))
+	slices.SortFunc(all, CompareEntities)
+	return slices.Compact(all)
+}
+
+// Consider has the next round judge some entities, though their charts have not changed.
+func (t *Taker) Consider(entities []event.Entity) { t.unjudged = append(t.unjudged, entities...) }

@@ -23,13 +23,22 @@ type Care interface {
 	Edition() int
 	// Routine reports whether an entry of a kind leaves a chart that is in use, settled and tied to no other, as it was: in use, and in its wards.
 	Routine(kind string) bool
+	// Bearing says what an entry can do to the use of one of its charts, whatever else that has. The entry may lack its body.
+	Bearing(event.Entity, *event.Entry) Bearing
 	// Attachment reports whether nothing on a chart is worked out from the bodies of a kind, as with photos.
 	Attachment(kind string) bool
+	// Amends reports whether an event can take earlier ones off a chart, so that Keep may then mark others.
+	Amends(*event.Event) bool
 	// Refers gives the phones' records that a body names, as a dose does its order.
 	Refers(kind string, body []byte) []event.ID
 	// Keep marks the entries of an entity's history that care needs, with so many of the newest others. With none of
 	// those, it marks only what another ward would need to take the patient over.
 	Keep(entity event.Entity, history []event.Entry, recent int) []bool
+	// Carry marks the entries of an entity's history that a snapshot needs besides the essential ones, for the chart to
+	// have the depth ForCare or, if it is not in use, Outline.
+	Carry(entity event.Entity, history []event.Entry, inUse bool) []bool
+	// DayBegan is when the day of a report began, at some time in the site's zone. Both are in Unix seconds.
+	DayBegan(zone string, at int64) int64
 	// Lapses reports whether Keep leaves out the old entries of a kind from an entity's chart, whatever they say.
 	Lapses(entity event.Entity, kind string) bool
 	// Abridger cuts a history that is too long for memory down to what Keep is likeliest to mark, or is nil.
@@ -38,6 +47,12 @@ type Care interface {
 
 // Essential reports whether an entry is marked as that, or should have been: early releases went by a kind's exact spelling.
 func Essential(care Care, e *event.Entry) bool { return e.Essential || care.Essential(e.Kind) }
+
+// SameType reports whether two entities are of one type, however that is spelt.
+func SameType(care Care, a, b event.Entity) bool {
+	typeOf := func(e event.Entity) string { return care.Kinship(event.Entity{Type: e.Type}).Type }
+	return a.Type == b.Type || typeOf(a) == typeOf(b)
+}
 
 // A Judge says which charts are in use.
 type Judge interface {
@@ -52,6 +67,10 @@ type Use struct {
 	Wards  []string
 	// Unsettled says that even a routine entry may change the wards.
 	Unsettled bool
+	// Dormant says that care does not wait for the charts. They are in use only until somebody has looked at an alert.
+	Dormant bool
+	// Gathering says that the charts may still lack something that care needs.
+	Gathering bool
 }
 
 // A History is the site's at one moment.
@@ -66,7 +85,9 @@ type History struct {
 	// Copied and Unheard say which writes may not have seen each other, though they seem to. A patient whose place is
 	// in dispute is in use in each of the wards.
 	Copied  func(event.PhoneID) bool
-	Unheard func(event.Term) []event.Term
+	Unheard func(event.Term) []event.Unheard
+	// Depth says how much of a chart Read gives. It is nil unless the list is early.
+	Depth func(event.Entity) Depth
 }
 
 // A Round is what has happened since a Taker last ran.
@@ -76,6 +97,11 @@ type Round struct {
 	Held     event.Spans
 	Appended []event.Entry          // in order, and after all that the last round knew of
 	Changed  iter.Seq[event.Entity] // in any other way, each any number of times; it may be nil
+	// Limits is nil unless the list is early. The Taker fills in which lines are being gathered.
+	Limits *Limits
+	// Inherited is lines of an earlier list, whose charts have not changed since and are not to be read. The Taker looks at
+	// it once it has done its judging.
+	Inherited map[event.Entity]Line
 }
 
 // A Taker makes one list after another. It reads a chart again only if its use may have changed, since at a busy site
@@ -87,6 +113,7 @@ type Taker struct {
 	unjudged   []event.Entity           // in use when an earlier Taker left off
 	uses       map[event.Entity]verdict // of the entities in use
 	chains     map[event.Entity]*chain  // of the last list
+	inherited  map[event.Entity]Line    // likewise
 }
 
 // A verdict is the use of an entity, and the charts that were read to decide it.
@@ -116,14 +143,25 @@ func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
 	}
 	list := &List{Header: Header{Edition: round.Edition, Held: round.Held}, Lines: []Line{}}
 	wards := t.wards()
+	t.inherited = round.Inherited
+	for entity, line := range t.inherited {
+		wards[entity] = append([]string{}, line.Wards...)
+	}
 	maps.DeleteFunc(t.chains, func(entity event.Entity, _ *chain) bool { return wards[entity] == nil })
-	for _, entity := range slices.SortedFunc(maps.Keys(wards), compareEntities) {
+	for _, entity := range slices.SortedFunc(maps.Keys(wards), CompareEntities) {
+		if line, inherited := t.inherited[entity]; inherited {
+			list.Lines = append(list.Lines, Line{Entity: entity, Wards: wards[entity], Tally: line.Tally})
+			continue
+		}
 		c, err := t.chainOf(entity, round.History)
 		if err != nil {
 			return nil, err
 		}
 		list.Lines = append(list.Lines, Line{Entity: entity, Wards: wards[entity], Tally: c.tally})
 		list.Header.Heads = event.Link(list.Header.Heads, c.fingerprint.Sum())
+	}
+	if round.Limits != nil {
+		t.limit(list, round)
 	}
 	list.Header.Signature = secret.Sign(forList, list.digest())
 	return list, nil
@@ -155,7 +193,7 @@ func (t *Taker) rejudge(round Round) error {
 		t.extend(&round.Appended[i], stirred)
 	}
 	h := t.newHearing(round.History)
-	for _, entity := range slices.SortedFunc(maps.Keys(stirred), compareEntities) {
+	for _, entity := range slices.SortedFunc(maps.Keys(stirred), CompareEntities) {
 		if err := h.stir(entity); err != nil {
 			return err
 		}

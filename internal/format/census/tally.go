@@ -55,7 +55,11 @@ func (t Tally) Lacks(other Tally) int {
 	return other.Held.Minus(t.Held).Len() + other.Holes.Minus(t.Held).Minus(t.Holes).Len()
 }
 
-// Skips reports whether the counts leave a gap, which shows that some entries are not even known by name.
-func (t Tally) Skips() bool {
-	return slices.ContainsFunc(t.Held.Union(t.Holes), func(s event.Span) bool { return s.From != 1 })
+// Skipped is the numbers that the tally passes over.
+func (t Tally) Skipped() event.Spans {
+	all := t.Held.Union(t.Holes)
+	return all.FromStart().Minus(all)
 }
+
+// Unbroken is every number of each term up to the tally's last.
+func (t Tally) Unbroken() event.Spans { return t.Held.Union(t.Holes).FromStart() }

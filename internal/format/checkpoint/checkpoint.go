@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 )
 
@@ -35,6 +36,19 @@ type Checkpoint struct {
 	Events      int // that those positions have; one that was stamped twice counts once
 	Fingerprint event.Hash
 	Signature   trust.Signature // of the text
+	// ByDigest is a second fingerprint, which needs no picture's body. It is nil unless an earlier release stored some picture that
+	// is covered, since Fingerprint needs no other's.
+	ByDigest *event.Hash
+}
+
+// UnmarshalCBOR also reads what releases up to 0.8.0 stored, which ends with the signature.
+func (c *Checkpoint) UnmarshalCBOR(data []byte) error {
+	const arrayOfEight, arrayOfNine, null = 0x88, 0x89, 0xf6
+	if len(data) > 0 && data[0] == arrayOfEight {
+		data = slices.Concat([]byte{arrayOfNine}, data[1:], []byte{null})
+	}
+	type plain Checkpoint
+	return pack.Decode(data, (*plain)(c))
 }
 
 // SignedBy is the checkpoint as a server's own.

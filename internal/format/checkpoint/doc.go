@@ -36,6 +36,8 @@
 //   - `covers`: One line for each span, in order: its first position, and its last sequence number. A term's text is its
 //     number in decimal, and its low 32 bits in hexadecimal.
 //   - `fingerprint`: The site fingerprint of the covered entries alone.
+//   - `by-digest`: After that, only if it covers pictures of 0.8.0 or earlier, whose hashes take in their bodies. It is the same
+//     fingerprint with `D` and the entry's digest in place of each of those. A page has those digests, so it needs no picture.
 //   - `number`: The term that it was signed in, and a serial number. The higher is the newer.
 //   - `site`: The kit's public key. Compare it with one that you trust.
 //   - `server`, `certificate`: The signer's key, and the site's signature of `lifeboat 1 server key\n` and that key.
@@ -43,7 +45,7 @@
 //     extra spaces are dropped first.
 //
 // On the air and in a store it is an issue: `[[site, [server, certificate], [term, serial], time, covers, events, fingerprint,
-// signature], contacts, signature]`. `contacts` is deflated: for each line of the roster, `[line, how many seconds before time
+// signature, by-digest or null], contacts, signature]`. `contacts` is deflated: for each line of the roster, `[line, how many seconds before time
 // it was heard, the pages that it held readable]`, and after that list, each line that may hold doses.
 // The last signature is of `lifeboat 1 contacts\n` and `[[term, serial],
 // contacts]`.

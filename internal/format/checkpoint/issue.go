@@ -27,16 +27,6 @@ type Contacts map[event.PhoneID]Contact
 type Contact struct {
 	Time  int64       // Unix seconds
 	Pages event.Spans // that it held whole and readable
-	// MayHoldDoses says that it fell silent in use or in an outage, and did not just go home.
-	MayHoldDoses bool
-}
-
-// Doubt notes that a line may hold doses. One that no server has heard needs no such note.
-func (c Contacts) Doubt(line event.PhoneID) {
-	if contact, heard := c[line]; heard {
-		contact.MayHoldDoses = true
-		c[line] = contact
-	}
 }
 
 // Limits on the contacts. A phone's newest stretches of pages are kept.
@@ -55,15 +45,11 @@ type packedContact struct {
 // NewIssue signs a checkpoint and its contacts.
 func NewIssue(c Checkpoint, contacts Contacts, server trust.Server) Issue {
 	var packed []packedContact
-	var withDoses []byte // their lines follow the list, one by one
 	for _, line := range slices.Sorted(maps.Keys(contacts)) {
 		pages := contacts[line].Pages
 		packed = append(packed, packedContact{Line: line, Ago: max(0, c.Time-contacts[line].Time), Pages: pages[max(0, len(pages)-mostStretches):]})
-		if contacts[line].MayHoldDoses {
-			withDoses = append(withDoses, pack.Encode(line)...)
-		}
 	}
-	issue := Issue{Checkpoint: c.SignedBy(server), Contacts: pack.Deflate(append(pack.Encode(packed), withDoses...))}
+	issue := Issue{Checkpoint: c.SignedBy(server), Contacts: pack.Deflate(pack.Encode(packed))}
 	issue.Signature = server.Secret.Sign(forContacts, issue.contactsMessage())
 	return issue
 }
@@ -75,7 +61,7 @@ func (i Issue) LastContacts() Contacts {
 	var packed []packedContact
 	data, err := pack.Inflate(i.Contacts, maxContactsBytes)
 	if err == nil {
-		data, err = pack.DecodeFirst(data, &packed)
+		_, err = pack.DecodeFirst(data, &packed) // release 0.8.0 wrote more after it
 	}
 	if err != nil {
 		return nil
@@ -83,13 +69,6 @@ func (i Issue) LastContacts() Contacts {
 	contacts := Contacts{}
 	for _, c := range packed {
 		contacts[c.Line] = Contact{Time: i.Checkpoint.Time - c.Ago, Pages: c.Pages}
-	}
-	for len(data) > 0 {
-		var line event.PhoneID
-		if data, err = pack.DecodeFirst(data, &line); err != nil {
-			return nil
-		}
-		contacts.Doubt(line)
 	}
 	return contacts
 }

@@ -29,6 +29,9 @@ func (c Checkpoint) statement() []byte {
 		text = fmt.Appendf(text, "covers %s-%d\n", span.First(), span.To)
 	}
 	text = fmt.Appendf(text, "fingerprint %s\n", c.Fingerprint)
+	if c.ByDigest != nil {
+		text = fmt.Appendf(text, "by-digest %s\n", c.ByDigest)
+	}
 	text = fmt.Appendf(text, "number %s\n", event.Position{Term: c.Name.Term, Seq: c.Name.Serial})
 	return fmt.Appendf(text, "site %x\nserver %x\ncertificate %x\n", c.Site, c.Server.Key, c.Server.Proof())
 }
@@ -78,6 +81,9 @@ func (c *Checkpoint) set(field, value string) (err error) {
 		err = c.addSpan(value)
 	case "fingerprint":
 		err = setBytes(c.Fingerprint[:], value)
+	case "by-digest":
+		c.ByDigest = new(event.Hash)
+		err = setBytes(c.ByDigest[:], value)
 	case "number":
 		var number event.Position
 		err = number.UnmarshalText([]byte(value))

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 )
@@ -45,7 +44,7 @@ func wholeBenchHistory(b *testing.B) (entries []event.Entry) {
 		}
 		e := event.Entry{Position: event.Position{Term: term, Seq: seq}, Stamped: (now + 20) / 1000}
 		e.Event = event.Event{ID: a.id, Time: now, Kind: w.Write.Kind, Entities: w.Write.Entities, Seen: a.seen, Body: w.Write.Body}
-		e.Essential = slices.Contains(record.EssentialKinds, e.Kind)
+		e.Essential = slices.Contains(essentialKinds, e.Kind)
 		for _, entity := range e.Entities {
 			counts[entity]++
 			e.Counts = append(e.Counts, counts[entity])
@@ -128,4 +127,10 @@ func BenchmarkDecodeBodies(b *testing.B) {
 			return len(data[0]) + len(data[1])
 		}
 	})
+}
+
+// essentialKinds are the clinic's. It stands on this package, and so cannot be imported here.
+var essentialKinds = []string{
+	"register", "triage", "allergy", "drug_order", "transfusion", "blood_receive", "blood_handover", "blood_return", "blood_discard",
+	"merge", "split", "move", "discharge", "correction", "filing", "task",
 }

@@ -146,7 +146,7 @@ func loadBodies(data []byte, entries []*event.Entry, limit int) error {
 	}
 	for _, e := range entries {
 		body, rest, ok := cutBytes(raw)
-		if !ok || len(body) > event.MaxBody {
+		if !ok || len(body) > event.MaxPicture {
 			return event.ErrMalformed
 		}
 		limit -= len(body)

@@ -124,14 +124,14 @@ func (t Tally) Next(covers event.Spans, signer Signer, count func(event.Span) (C
 	for _, span := range countedSpans(covers, signer.Term) {
 		part, ok := made[span]
 		if !ok {
-			var err error
-			part, err = signer.signRemembered(OfCounts, span, func() ([]byte, error) {
+			data, err := signer.remembered(OfCounts, span, func() ([]byte, error) {
 				counts, err := count(span)
 				return counts.pack(), err
 			})
 			if err != nil {
 				return Tally{}, err
 			}
+			part = signer.sign(OfCounts, span, data)
 		}
 		next.parts = append(next.parts, part)
 		if span.Term == signer.Term && span.To < span.Last().Page().To {

@@ -33,9 +33,12 @@ func (keys) RelicSections(event.Term, event.Spans) []event.Hash { return nil }
 // care takes every chart to be in use, and reads "p-1" as "P-1".
 type care struct{}
 
+func (care) Bearing(event.Entity, *event.Entry) census.Bearing { return census.Bearing{} }
+
 func (care) NewJudge() census.Judge           { return care{} }
 func (care) Essential(string) bool            { return false }
 func (care) Attachment(string) bool           { return false }
+func (care) Amends(*event.Event) bool         { return false }
 func (care) Refers(string, []byte) []event.ID { return nil }
 func (care) Edition() int                     { return 1 }
 
@@ -53,6 +56,12 @@ func (care) HasSpellings(event.Entity) bool               { return false }
 func (care) Lapses(event.Entity, string) bool             { return false }
 func (care) Abridger(event.Entity, int) event.Thinner     { return nil }
 func (care) Keep(event.Entity, []event.Entry, int) []bool { return nil }
+
+func (care) DayBegan(_ string, at int64) int64 { return at }
+
+func (care) Carry(_ event.Entity, history []event.Entry, _ bool) []bool {
+	return make([]bool, len(history))
+}
 
 func patient(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.Sprint("P-", n)} }
 
@@ -108,6 +117,7 @@ func (h history) plan() directory.Plan { return directory.PlanFor(h.spans(), h.s
 func (h history) press(t *testing.T) directory.Press {
 	t.Helper()
 	from := directory.Source{ChartsIn: h.chartsIn, Care: care{}, Ends: make([]int64, len(h.plan().Covers()))}
+	from.Sealed = everyOtherPage
 	from.Read = func(who event.Entity, thin event.Thinner) ([]event.Entry, error) { return thin(h.of(who)), nil }
 	from.Kin = func(who event.Entity) (kin []event.Entity, _ error) {
 		for _, e := range h {
@@ -119,11 +129,11 @@ func (h history) press(t *testing.T) directory.Press {
 	}
 	from.Stamps = from.Read
 	for _, e := range h {
-		if who := e.Entities[0]; !slices.Contains(from.InUse, who) {
-			use, _ := from.Care.NewJudge().Use(who, from.History)
-			from.InUse = append(from.InUse, use.Charts...)
+		if who := e.Entities[0]; !slices.ContainsFunc(from.Shortlist.InUse, func(line census.Line) bool { return line.Entity == who }) {
+			from.Shortlist.InUse = append(from.Shortlist.InUse, census.Line{Entity: who})
 		}
 	}
+	from.Complete = true
 	press, err := directory.Press{}.Make(h.plan(), true, from, signer)
 	if err != nil {
 		t.Fatal("the parts were not made", err)
@@ -209,6 +219,35 @@ func TestASnapshotIsRefusedWhereItCouldMislead(t *testing.T) {
 	}
 }
 
+func TestASnapshotIsRefusedIfALentEntryDependsOnOneThatIsStampedLater(t *testing.T) {
+	late, outside := event.ID{Phone: 8, Boot: 1, Counter: 5}, event.ID{Boot: 1, Counter: 5}
+	at := func(id event.ID, counter uint32) event.ID {
+		id.Counter = counter
+		return id
+	}
+	for name, c := range map[string]struct {
+		named, stamped event.ID
+		usable         bool
+	}{
+		"the one that it names":           {late, late, false},
+		"an earlier write of that boot":   {late, at(late, 4), false},
+		"a later write of that boot":      {late, at(late, 6), true},
+		"the outside write that it names": {outside, outside, false},
+		"another outside write":           {outside, at(outside, 4), true},
+	} {
+		h := drawn(1)
+		snapshot := h.guide(t).Snapshot()
+		lent := &snapshot.Charts[patient(0)][1]
+		lent.Fields = lent.Fields.WithEdges(nil, []event.ID{c.named})
+		back := h.outside(snapshot.Covers)
+		chart := back.of(patient(0))
+		chart[0].ID = c.stamped
+		if _, _, ok := snapshot.Lend(patient(0), chart, back.spans(), h.spans()); ok != c.usable {
+			t.Errorf("%s: the snapshot was used: %t", name, ok)
+		}
+	}
+}
+
 func TestASnapshotIsLentAcrossARestartThatIsKnownToComeAfterIt(t *testing.T) {
 	h := drawn(1)
 	snapshot := h.guide(t).Snapshot()
@@ -239,8 +278,12 @@ func TestChartsThatASnapshotCannotVouchForAreLeftOut(t *testing.T) {
 	} {
 		h := drawn(1)
 		change(&h[slices.IndexFunc(h, func(e event.Entry) bool { return e.Essential && e.Entities[0] == patient(0) })])
-		if _, listed := h.guide(t).Snapshot().Charts[patient(0)]; listed {
+		snapshot := h.guide(t).Snapshot()
+		if _, listed := snapshot.Charts[patient(0)]; listed {
 			t.Errorf("%s: the chart is in the snapshot", name)
+		}
+		if !slices.Contains(snapshot.Shortlist.Charts(), patient(0)) {
+			t.Errorf("%s: the snapshot does not name the chart", name)
 		}
 	}
 }

@@ -2,10 +2,10 @@ package directory
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
 
@@ -77,14 +77,21 @@ func (g Guide) Listed(tag Tag) event.Spans {
 	return event.SpansOf(pages...)
 }
 
+// Fingerprints is those that the volumes list.
+func (g Guide) Fingerprints() Fingerprints {
+	all := Fingerprints{}
+	for _, v := range g.volumes {
+		maps.Copy(all, v.fingerprints)
+	}
+	return all
+}
+
 // Snapshot covers nothing if none has been taken.
 func (g Guide) Snapshot() *Snapshot { return &g.snapshot }
 
 // Entities is the snapshot's charts, in order.
 func (s *Snapshot) Entities() []event.Entity {
-	return slices.SortedFunc(maps.Keys(s.Charts), func(a, b event.Entity) int {
-		return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
-	})
+	return slices.SortedFunc(maps.Keys(s.Charts), census.CompareEntities)
 }
 
 // Within is the entries at some positions, once each and in order.
@@ -143,7 +150,7 @@ func (s *Snapshot) Lend(entity event.Entity, history []event.Entry, known, exist
 		lent++
 	}
 	merged = append(append(merged, old...), later...)
-	return merged, lent, len(merged) == len(history) || s.inAuthorsOrder(merged, known)
+	return merged, lent, len(merged) == len(history) || s.inAuthorsOrder(merged, known) && inOrderOfEdges(merged)
 }
 
 // split cuts off the end of a history whose entries were stamped, and are listed, after all that the snapshot covers.
@@ -166,9 +173,11 @@ func (s *Snapshot) split(history []event.Entry) (old, later []event.Entry) {
 // snapshot: they have its entries, and no essential one that it left out.
 func (s *Snapshot) Agrees(entity event.Entity, stamps []event.Entry, known event.Spans) bool {
 	chart := s.Charts[entity]
-	included := make(map[event.ID]bool, len(chart))
+	included := map[event.ID]bool{}
 	for _, e := range chart {
-		included[e.ID] = true
+		if len(stamps) > 0 {
+			included[e.ID] = true
+		}
 		at, found := slices.BinarySearchFunc(stamps, e, byPosition)
 		if found && !same(stamps[at], e) || !found && known.Has(e.Position) {
 			return false
@@ -225,6 +234,27 @@ func (s *Snapshot) inAuthorsOrder(entries []event.Entry, known event.Spans) bool
 		}
 		others := slices.DeleteFunc(earlier[e.ID.Phone], func(before *event.Entry) bool { return before.ID.Boot == e.ID.Boot })
 		earlier[e.ID.Phone] = append(others, e)
+	}
+	return true
+}
+
+// inOrderOfEdges reports whether no entry is followed by one that it names, or by one written before that in the same
+// boot. History lists those first, but a server learns of a lent entry's edges only when its page comes.
+func inOrderOfEdges(entries []event.Entry) bool {
+	lane := func(id event.ID) event.ID {
+		if id.Phone == 0 {
+			return id // writes that no phone made have no order among themselves
+		}
+		return id.OfBoot()
+	}
+	highestNamed := map[event.ID]uint32{}
+	for _, e := range event.Pointers(entries) {
+		if counter, named := highestNamed[lane(e.ID)]; named && e.ID.Counter <= counter {
+			return false
+		}
+		for id := range e.Fields.Edges() {
+			highestNamed[lane(id)] = max(highestNamed[lane(id)], id.Counter)
+		}
 	}
 	return true
 }

@@ -11,7 +11,7 @@ func TestALockedSnapshotOpensOnlyWithItsKey(t *testing.T) {
 	signer, key := countingSigner(t), directory.Key{1}
 	span := event.Span{Term: signer.Term, From: 1, To: 16}
 	snapshot := &directory.Snapshot{Covers: event.Spans{span}, Ends: []int64{0}}
-	snapshot.Add(event.Entity{Type: "patient", Key: "P-1"}, nil)
+	snapshot.Add(event.Entity{Type: "patient", Key: "P-1"}, nil, directory.Carried{})
 	stored := signer.Section(span, 0, snapshot) // as 0.5.0 made it
 	signer.Key = &key
 	locked := signer.Section(span, 0, snapshot)

@@ -54,19 +54,12 @@ type Signer struct {
 	Remember func(kind string, span event.Span, compute func() ([]byte, error)) ([]byte, error)
 }
 
-// signRemembered makes a part whose data depends only on which entries its span has.
-func (s Signer) signRemembered(kind Kind, span event.Span, compute func() ([]byte, error)) (Part, error) {
-	var data []byte
-	var err error
-	if s.Remember != nil {
-		data, err = s.Remember(fmt.Sprint("part", kind), span, compute)
-	} else {
-		data, err = compute()
+// remembered gives a part's data, as far as that depends only on which entries its span has.
+func (s Signer) remembered(kind Kind, span event.Span, compute func() ([]byte, error)) ([]byte, error) {
+	if s.Remember == nil {
+		return compute()
 	}
-	if err != nil {
-		return Part{}, err
-	}
-	return s.sign(kind, span, data), nil
+	return s.Remember(fmt.Sprint("part", kind), span, compute)
 }
 
 func (s Signer) sign(kind Kind, span event.Span, data []byte) Part {

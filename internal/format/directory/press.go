@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -17,9 +16,8 @@ const (
 	// Each phone takes a new snapshot once in so many pages, at a page that goes by its number. So a snapshot crosses to
 	// a few phones at each page, and some phone always has a fresh one.
 	renewalPages = 3 * VolumePages
-	// A snapshot is made again only once the history has grown by so many times its entries. That keeps the work a
-	// small share of the server's time, however many charts are in use.
-	remakeAfter = 4
+	// FreshWithin is the most pages that follow the newest snapshot that a server would make.
+	FreshWithin = growthPages
 )
 
 // A Plan is the parts that a history should have.
@@ -96,8 +94,14 @@ func (p Plan) renewalDue(held event.Position, phone event.PhoneID) bool {
 type Source struct {
 	census.History
 	ChartsIn func(page event.Span) ([]event.Entity, error)
-	Ends     []int64        // for each span that the plan's snapshot covers, a time by which all of it was stamped
-	InUse    []event.Entity // sorted
+	// Sealed gives a page's seal, and the fingerprint of what is under it. It fails unless it is sure of both.
+	Sealed func(page event.Span) (seal uint64, fingerprint event.Hash, ok bool)
+	Ends   []int64 // for each span that the plan's snapshot covers, a time by which all of it was stamped
+	// Shortlist has the charts that were found to be in use, and a time. The press adds the others.
+	Shortlist census.Shortlist
+	// Complete says that those are all the charts in use, and were found with every record that the snapshot covers.
+	Complete bool
+	Lately   event.Spans // the positions that may have been stamped from that time on
 	Care     census.Care
 }
 
@@ -118,13 +122,14 @@ func (p Press) Lacks(plan Plan, owed Holding) (volumes, snapshot bool) {
 	return volumes, snapshot
 }
 
-// outgrownBy reports whether there is enough new history to be worth another snapshot. A snapshot of one section always is.
+// outgrownBy reports whether there is enough new history to be worth another snapshot: as many entries as the last had. That
+// keeps the work a small share of the server's time, however many charts are in use. A snapshot of one section always is.
 func (p Press) outgrownBy(plan Plan) bool {
 	if len(p.sections) <= 1 {
 		return true
 	}
 	end := p.snapshot[0].Last()
-	return plan.pagesAfter(end)*end.Page().Len() >= remakeAfter*p.entries
+	return plan.pagesAfter(end)*end.Page().Len() >= p.entries
 }
 
 // Parts is what the press has that a phone is owed, as far as the whole directory fits its room for that. The snapshot
@@ -185,14 +190,14 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 		if made[span].Data != nil {
 			continue
 		}
-		volume, err := signer.signRemembered(OfVolume, span, func() ([]byte, error) {
+		charts, err := signer.remembered(OfVolume, span, func() ([]byte, error) {
 			data := packVolume(span, chartsIn)
 			return data, unread
 		})
 		if err != nil {
 			return before, err
 		}
-		p.volumes[span] = volume
+		p.volumes[span] = signer.sign(OfVolume, span, slices.Concat(charts, packFingerprints(span, from.Sealed)))
 		clear(tags) // or it would come to have every entity of the history
 	}
 	if !snapshot || len(plan.volumes) == 0 {
@@ -211,71 +216,4 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 		p.entries += section.entries
 	}
 	return p, nil
-}
-
-// take makes the sections of a snapshot of the charts that are in use now.
-func (p Press) take(from Source) ([]*Snapshot, error) {
-	covers := p.plan.Covers()
-	pages := p.plan.extent.Pages()
-	quietBefore := pages[max(0, len(pages)-VolumePages-1)].First()
-	var charts []candidate
-	for _, entity := range from.InUse {
-		spellings, err := from.Kin(entity)
-		if err != nil {
-			return nil, err
-		}
-		if len(spellings) > 1 {
-			continue // a reader that has not met the other spellings would not know to read them
-		}
-		entries, last, ok, err := needed(entity, covers, from)
-		if err != nil {
-			return nil, err
-		}
-		if !ok {
-			continue
-		}
-		chart := candidate{entity: entity, size: len(entries), last: last}
-		if !last.Before(quietBefore) {
-			chart.entries = entries
-		}
-		charts = append(charts, chart)
-	}
-	taken := []*Snapshot{{Covers: covers, Ends: from.Ends, Edition: from.Care.Edition()}}
-	for _, chart := range withFewQuiet(charts, quietBefore) {
-		if len(chart.entries) < chart.size {
-			var err error
-			if chart.entries, _, _, err = needed(chart.entity, covers, from); err != nil {
-				return nil, err
-			}
-		}
-		taken = addToSections(taken, chart.entity, chart.entries)
-	}
-	return taken, nil
-}
-
-// needed is those of a chart's covered entries that are essential, or are not routine, as a move is not. It fails if
-// an essential one has no body, if the chart is not in order of position, or if they are too many for a snapshot.
-// It fails too if the chart has no covered entry, which the volumes will show.
-func needed(entity event.Entity, covers event.Spans, from Source) (entries []event.Entry, last event.Position, ok bool, err error) {
-	ok = true
-	bodies := 0
-	covered := false
-	_, err = from.Read(entity, func(history []event.Entry) []event.Entry {
-		for _, e := range history {
-			ok = ok && !e.Position.Before(last) && fitsChartShare(len(entries), bodies)
-			last = e.Position
-			covered = covered || covers.Has(e.Position)
-			switch essential := census.Essential(from.Care, &e); {
-			case !ok || !covers.Has(e.Position):
-			case essential && e.Body == nil:
-				ok = false
-			case essential, !from.Care.Routine(e.Kind) && e.Body != nil:
-				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
-				entries = append(entries, e)
-				bodies += len(e.Body)
-			}
-		}
-		return history[:0]
-	})
-	return entries, last, ok && covered, err
 }

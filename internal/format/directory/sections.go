@@ -1,10 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-
-	"lifeboat/internal/model/event"
 )
 
 // A snapshot is cut by chart into sections, and each section is a part of its own. A large site's snapshot fits on no one
@@ -42,14 +41,14 @@ func (k Kind) IsSection() bool { return k.Section() != 0 }
 
 // addToSections puts a chart in the last section, or in a new one if either has half a page's worth of entries. So a long
 // chart has a section to itself, and a phone that has no room for that section is not denied other charts with it.
-func addToSections(sections []*Snapshot, entity event.Entity, entries []event.Entry) []*Snapshot {
+func addToSections(sections []*Snapshot, chart candidate) []*Snapshot {
 	last := sections[len(sections)-1]
-	full := max(last.entries, len(entries)) >= last.Covers[len(last.Covers)-1].Page().Len()/2 || last.bodies >= maxBodies/2
+	full := max(last.entries, chart.size) >= last.Covers[len(last.Covers)-1].Page().Len()/2 || last.bodies >= maxBodies/2
 	if full && len(last.Charts) > 0 && len(sections) < maxSections {
 		last = &Snapshot{Covers: last.Covers, Ends: last.Ends, Edition: last.Edition}
 		sections = append(sections, last)
 	}
-	last.Add(entity, entries)
+	last.Add(chart.entity, chart.entries, chart.Carried)
 	return sections
 }
 
@@ -59,6 +58,10 @@ func (s *Snapshot) joined(section Snapshot) Snapshot {
 		charts := maps.Clone(s.Charts)
 		maps.Copy(charts, section.Charts)
 		section.Charts = charts
+		carried := maps.Clone(s.Carried)
+		maps.Copy(carried, section.Carried)
+		section.Carried = carried
+		section.Shortlist = cmp.Or(section.Shortlist, s.Shortlist)
 	}
 	return section
 }

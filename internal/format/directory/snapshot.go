@@ -13,9 +13,8 @@ import (
 
 // Limits on a section's entries. A chart that would pass them is left out, and comes from its pages.
 const (
-	maxEntries    = codec.MaxEntries
-	maxBodies     = 8 << 20
-	maxChartShare = 4 // one chart takes no more than this fraction of either
+	maxEntries = codec.MaxEntries
+	maxBodies  = 8 << 20
 )
 
 // A Snapshot is, for some charts, every essential entry among the positions that it covers, and any others that care
@@ -26,36 +25,52 @@ type Snapshot struct {
 	Charts map[event.Entity][]event.Entry // in order of position
 	// Edition is that of the census.Care that said what is essential.
 	Edition int
+	// Carried says how much of each chart is here.
+	Carried map[event.Entity]Carried
+	// Shortlist is nil without the first section, if its maker lacked records, or if release 0.8.0 or earlier made it.
+	Shortlist *census.Shortlist
 
 	entries, bodies int
 }
 
+// Carried is what a snapshot says of one of its charts.
+type Carried struct {
+	_       struct{} `cbor:",toarray"`
+	Depth   census.Depth
+	Omitted int // how many of its covered entries are not here
+}
+
+// An annex follows a section's entities. Releases up to 0.8.0 made none.
+type annex struct {
+	_         struct{}  `cbor:",toarray"`
+	Carried   []Carried // for each of the entities
+	Shortlist *census.Shortlist
+}
+
 // Add puts in one chart's entries, if there is room.
-func (s *Snapshot) Add(entity event.Entity, entries []event.Entry) {
+func (s *Snapshot) Add(entity event.Entity, entries []event.Entry, carried Carried) {
 	bodies := 0
 	for i := range entries {
 		bodies += len(entries[i].Body)
 	}
-	if !fitsChartShare(len(entries), bodies) || len(entries) > maxEntries-s.entries || bodies > maxBodies-s.bodies {
+	if !fitsSection(s.entries+len(entries), s.bodies+bodies) {
 		return
 	}
 	if s.Charts == nil {
-		s.Charts = map[event.Entity][]event.Entry{}
+		s.Charts, s.Carried = map[event.Entity][]event.Entry{}, map[event.Entity]Carried{}
 	}
-	s.Charts[entity] = entries
+	s.Charts[entity], s.Carried[entity] = entries, carried
 	s.entries += len(entries)
 	s.bodies += bodies
 }
 
-func fitsChartShare(entries, bodies int) bool {
-	return entries <= maxEntries/maxChartShare && bodies <= maxBodies/maxChartShare
-}
+func fitsSection(entries, bodies int) bool { return entries <= maxEntries && bodies <= maxBodies }
 
 type packedSnapshot struct {
 	_      struct{} `cbor:",toarray"`
 	Covers event.Spans
 	Ends   []int64
-	Charts []byte // their entities, encoded and deflated
+	Charts []byte // their entities and then an annex, encoded and deflated
 	// Steps says where each entry is among the covered positions, by how far it is from the last, as varints.
 	// One more varint is the edition, unless that is zero.
 	// The codec takes only consecutive positions, so in the index the entries have standIn and those after it.
@@ -77,7 +92,7 @@ func (s Signer) Section(last event.Span, number int, snapshot *Snapshot) Part {
 	}
 	slices.SortFunc(entries, byPosition)
 	entries = slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
-	packed := packedSnapshot{Covers: snapshot.Covers, Ends: snapshot.Ends, Charts: pack.Deflate(pack.Encode(snapshot.Entities())), Count: len(entries)}
+	packed := packedSnapshot{Covers: snapshot.Covers, Ends: snapshot.Ends, Charts: snapshot.packNames(), Count: len(entries)}
 	next := standIn(snapshot.Covers)
 	previous := 0
 	for i := range entries {
@@ -95,6 +110,31 @@ func (s Signer) Section(last event.Span, number int, snapshot *Snapshot) Part {
 		packed.Bodies = codec.EncodeBodies(event.Pointers(entries), codec.Best)
 	}
 	return s.sign(kindOfSection(number), last, pack.Encode(packed))
+}
+
+func (s *Snapshot) packNames() []byte {
+	entities := s.Entities()
+	more := annex{Shortlist: s.Shortlist}
+	for _, entity := range entities {
+		more.Carried = append(more.Carried, s.Carried[entity])
+	}
+	return pack.Deflate(append(pack.Encode(entities), pack.Encode(more)...))
+}
+
+// unpackNames takes a section with no annex to have the essentials of each chart.
+func unpackNames(packed []byte) (entities []event.Entity, more annex, _ error) {
+	encoded, err := pack.Inflate(packed, maxInflated)
+	if err != nil {
+		return nil, more, err
+	}
+	rest, err := pack.DecodeFirst(encoded, &entities)
+	if err != nil || len(rest) == 0 {
+		return entities, annex{Carried: slices.Repeat([]Carried{{Depth: census.Essentials}}, len(entities))}, err
+	}
+	if pack.Decode(rest, &more) != nil || len(more.Carried) != len(entities) {
+		return nil, more, errMalformed
+	}
+	return entities, more, nil
 }
 
 func byPosition(a, b event.Entry) int { return a.Position.Compare(b.Position) }
@@ -126,12 +166,8 @@ func openSnapshot(p Part) (*Snapshot, error) {
 	if err := pack.Decode(p.Data, &packed); err != nil {
 		return nil, err
 	}
-	encoded, err := pack.Inflate(packed.Charts, maxInflated)
+	entities, more, err := unpackNames(packed.Charts)
 	if err != nil {
-		return nil, err
-	}
-	var entities []event.Entity
-	if err := pack.Decode(encoded, &entities); err != nil {
 		return nil, err
 	}
 	entries, err := packed.entries()
@@ -139,13 +175,15 @@ func openSnapshot(p Part) (*Snapshot, error) {
 		return nil, err
 	}
 	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}, Edition: packed.edition()}
+	s.Carried, s.Shortlist = map[event.Entity]Carried{}, more.Shortlist
 	lengths := map[event.Entity]int{} // a snapshot stays in memory, so its charts get no spare room
 	for i := range entries {
 		for _, entity := range entries[i].Entities {
 			lengths[entity]++
 		}
 	}
-	for _, entity := range entities {
+	for i, entity := range entities {
+		s.Carried[entity] = more.Carried[i]
 		s.Charts[entity] = slices.Grow([]event.Entry(nil), lengths[entity])
 	}
 	for _, e := range entries {

@@ -41,9 +41,11 @@ type volume struct {
 	span  event.Span
 	tags  []Tag    // in order
 	pages []uint16 // for each tag, a bit for each page that it is in, from the lowest
+
+	fingerprints Fingerprints
 }
 
-// packVolume gives the data of the volume of a span.
+// packVolume gives the start of the data of the volume of a span, which is its charts.
 func packVolume(span event.Span, chartsIn func(page event.Span) []Tag) []byte {
 	pages := map[Tag]uint16{}
 	for i, page := range (event.Spans{span}).Pages() {
@@ -70,7 +72,8 @@ type packedVolume struct {
 
 func openVolume(p Part) (*volume, error) {
 	var packed packedVolume
-	if err := pack.Decode(p.Data, &packed); err != nil {
+	rest, err := pack.DecodeFirst(p.Data, &packed)
+	if err != nil {
 		return nil, err
 	}
 	masks, err := pack.Inflate(packed.Masks, maxInflated)
@@ -93,7 +96,8 @@ func openVolume(p Part) (*volume, error) {
 	if bounds := Bounds(v.span.First()); len(steps)+len(masks) > 0 || bounds.From != v.span.From || !bounds.Covers(v.span) {
 		return nil, errMalformed
 	}
-	return v, nil
+	v.fingerprints, err = openFingerprints(v.span, rest)
+	return v, err
 }
 
 // listed is the positions of the pages that a chart may be in.

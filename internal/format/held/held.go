@@ -1,5 +1,6 @@
-// Package held is how a server's store keeps the events that are held for review. A server reads them while it leads,
-// and copies them and hands them over while it is a spare.
+// Package held is how a record that awaits review is stored. In the history it is in wrappers (wrapper.go), which is how it
+// outlives its server. That server's store also has it by its id, with its void positions and entries, so that it is quick to
+// read and can be held before a term is open.
 package held
 
 import (

@@ -15,9 +15,6 @@
 // A digest's newest mark covers 8 posts, and each older one covers four times as many, up to 64. A batch's writes, each after
 // its length, are one zstd frame whose dictionary is the last 32 KiB that went the same way.
 //
-// A [Word] is signed in the same way as a post, after `lifeboat 1 word\n`. On a link it is sent as
-//
-//	[head, from, to, tail]
-//
-// where from and to mark the bytes of that phone's last word on the link that go between head and tail.
+// A [Row] and an [Answer] are signed after `lifeboat 1 row\n` and `lifeboat 1 answer\n`: the site's key, and then their fields
+// as a CBOR array, with a signature of zeros.
 package post

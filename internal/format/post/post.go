@@ -31,6 +31,12 @@ func Sign(site trust.Key, author trust.Secret, e *event.Event) Post {
 	return slices.Concat(signature[:], write)
 }
 
+// Of puts together again the post of a write that has come apart from its signature.
+func Of(signature trust.Signature, e *event.Event) Post { return e.Append(signature[:]) }
+
+// Signature is that of a post that Sign has made.
+func (p Post) Signature() trust.Signature { return trust.Signature(p[:signatureBytes]) }
+
 // Event decodes the write. It does not check the signature.
 func (p Post) Event() (event.Event, error) {
 	if len(p) <= signatureBytes || len(p) > MaxBytes {
@@ -48,6 +54,9 @@ func (p Post) Event() (event.Event, error) {
 func (p Post) SignedBy(site, author trust.Key) bool {
 	return author.Signed(trust.ForPost, slices.Concat(site[:], p[signatureBytes:]), trust.Signature(p[:signatureBytes]))
 }
+
+// Mark identifies the write, with or without its signature.
+func (p Post) Mark() uint64 { return p[signatureBytes:].Hash() }
 
 // Hash identifies the post. Two different writes under one id have different hashes.
 func (p Post) Hash() uint64 {

@@ -72,3 +72,14 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func TestASenderMayShortenItsStreamAtAnyTime(t *testing.T) {
+	var out, in post.Stream
+	for n := range 200 {
+		out.Short = n/50%2 == 1
+		plain := bytes.Repeat(fmt.Appendf(nil, "batch %d of many, ", n%40), 50)
+		if got, err := in.Expand(out.Compress(plain)); err != nil || !bytes.Equal(got, plain) {
+			t.Fatalf("batch %d is %q: %v", n, got, err)
+		}
+	}
+}

@@ -12,17 +12,23 @@ import (
 const (
 	// MaxBatchBytes bounds one batch, unpacked.
 	MaxBatchBytes = 1 << 20
+	maxBatchPosts = MaxBatchBytes / signatureBytes
 	windowBytes   = 32 << 10
 )
 
 // A Stream is one direction of one link. A batch has too few posts to compress alone, so each is compressed with the end of
 // the earlier ones as its dictionary. Both ends must therefore see every batch, in order.
-type Stream struct{ window []byte }
+type Stream struct {
+	// Short keeps a quarter as much of the earlier batches. A sender may set it at any time, and a receiver if its sender always has.
+	Short  bool
+	window []byte
+}
 
 // Making a compressor costs far more than compressing a batch.
 var compressors = sync.Pool{New: func() any {
 	// It fails only for options that are out of range.
-	w, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*windowBytes))
+	w, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*windowBytes),
+		zstd.WithEncoderLevel(zstd.SpeedFastest)) // on batches this small, the default takes three times as long and saves nothing
 	return w
 }}
 
@@ -61,8 +67,12 @@ func (s *Stream) Expand(packed []byte) ([]byte, error) {
 }
 
 func (s *Stream) slide(plain []byte) {
-	s.window = append(s.window, plain[max(0, len(plain)-windowBytes):]...)
-	s.window = slices.Delete(s.window, 0, max(0, len(s.window)-windowBytes))
+	keep := windowBytes
+	if s.Short {
+		keep /= 4
+	}
+	s.window = append(s.window, plain[max(0, len(plain)-keep):]...)
+	s.window = slices.Delete(s.window, 0, max(0, len(s.window)-keep))
 }
 
 // Pack gives the signatures of some posts, which nothing can compress, and their writes, compressed each after its length.
@@ -76,16 +86,28 @@ func (s *Stream) Pack(posts []Post) (signatures, packed []byte) {
 }
 
 // Unpack undoes Pack. It does not check the posts.
-func (s *Stream) Unpack(signatures, packed []byte) (posts []Post, err error) {
+func (s *Stream) Unpack(signatures, packed []byte) ([]Post, error) {
+	posts, err := s.UnpackUnsigned(packed)
+	if len(signatures) < len(posts)*signatureBytes {
+		return nil, ErrMalformed
+	}
+	for i, p := range posts {
+		copy(p[:signatureBytes], signatures[i*signatureBytes:])
+	}
+	return posts, err
+}
+
+// UnpackUnsigned is Unpack for a batch that was sent without its signatures. Those of its posts are blank.
+func (s *Stream) UnpackUnsigned(packed []byte) (posts []Post, err error) {
 	plain, err := s.Expand(packed)
 	for len(plain) > 0 {
 		size, n := binary.Uvarint(plain)
-		if n <= 0 || size > uint64(len(plain)-n) || len(signatures) < signatureBytes {
+		if n <= 0 || size > uint64(len(plain)-n) || len(posts) == maxBatchPosts {
 			return nil, ErrMalformed
 		}
 		end := n + int(size)
-		posts = append(posts, slices.Concat(signatures[:signatureBytes], plain[n:end]))
-		signatures, plain = signatures[signatureBytes:], plain[end:]
+		posts = append(posts, slices.Concat(make(Post, signatureBytes), plain[n:end]))
+		plain = plain[end:]
 	}
 	return posts, err
 }

@@ -80,7 +80,10 @@ func (r *Roster) signedBy(agreements []Agreement, code trust.KitCode, counts fun
 // test of its own, which a forged roster cannot pass.
 func (r *Roster) SeniorAt(now int64) func(Member) bool {
 	return func(m Member) bool {
-		amongFirst := m.Early && (!r.Begun() || m.Record.Before(r.begun))
+		// A patient may be registered while the first phones are still joining. But a site that stays small takes Early
+		// enrolments for ever, and a thief with the kit could make those.
+		inFirstDays := m.Joined < r.members[0].Joined+SeniorAfter.Milliseconds()
+		amongFirst := m.Early && (!r.Begun() || m.Record.Before(r.begun) || inFirstDays)
 		return amongFirst || m.Joined <= now-SeniorAfter.Milliseconds()
 	}
 }

@@ -59,7 +59,7 @@ type Change struct {
 	Unsent stretch.Ranges `cbor:"125,keyasint,omitempty"`
 	// Flagged names imported events that awaited review in their own site, since their phone had been revoked.
 	Flagged []event.ID `cbor:"63,keyasint,omitempty"`
-	// Docketed names events that were imported for review, and that a server must therefore keep on phones.
+	// Docketed names events that were imported for review, in dockets. Only 0.8.0 wrote it.
 	Docketed stretch.Ranges `cbor:"245,keyasint,omitempty"`
 	// Doubted is the positions of outside writes that a server took from a token which another had revoked.
 	Doubted event.Spans `cbor:"65,keyasint,omitzero"`
@@ -77,10 +77,14 @@ type Change struct {
 	Found event.Spans `cbor:"82,keyasint,omitzero"`
 	// Reached is how far some terms came, whose last entries are missing.
 	Reached event.Spans `cbor:"83,keyasint,omitzero"`
+	// OldEnds is how far some terms came that writes will soon no longer name.
+	OldEnds *OldEnds `cbor:"330,keyasint,omitempty"`
 	// Dismiss names void acts that the operator does not want.
 	Dismiss Vector `cbor:"72,keyasint,omitzero"`
 	// Reject names events held for review that the operator holds to be false. They are kept, and can still be accepted.
 	Reject []event.ID `cbor:"126,keyasint,omitempty"`
+	// Admitted is positions that would otherwise be void, and that a sound server is about to seal: an operator has accepted their entries.
+	Admitted event.Spans `cbor:"300,keyasint,omitzero"`
 	// Salvaged is void positions whose events are all in the history at other positions, and safe.
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 	// Trace lists void entries of which a retiring phone had only the index.
@@ -95,7 +99,17 @@ type Change struct {
 	NoteKeys []NoteKey `cbor:"242,keyasint,omitempty"`
 	// Logged says how far a term's access log has come. If it goes with an Opening, that log ended there.
 	Logged *Logged `cbor:"244,keyasint,omitempty"`
+	// Blind says which phones may have the only copies of what was written before a server took over.
+	Blind *Blind `cbor:"320,keyasint,omitempty"`
+	// Holes says which writes are known to have been made, and to have no position.
+	Holes *Holes `cbor:"321,keyasint,omitempty"`
+	// Bounds says how far some phones had written when a server went on without some pages.
+	Bounds *Bounds `cbor:"322,keyasint,omitempty"`
+	// Before says what seized phones are known to have written before they were seized.
+	Before *Before `cbor:"340,keyasint,omitempty"`
 
+	// Seized goes with a Revoke: since when the phone may have been in other hands, in Unix milliseconds.
+	Seized int64 `cbor:"341,keyasint,omitempty"`
 	// Follows goes with an Opening or a Founding. Append sets it.
 	Follows *Link `cbor:"30,keyasint,omitempty"`
 	// StandbyFull goes with a Standby whose disk had too little room for the site, or had failed.
@@ -237,6 +251,7 @@ type Member struct {
 	Trusted    event.Spans    // the positions that were known when it was revoked
 	Written    stretch.Ranges // its writes that were known of then, and may yet come from their holders
 	Bounded    bool           // as in its revocation
+	Seized     int64          // the same; zero unless it was lost with its site
 	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
 	ErasedBoots []uint64
 	Role        Role

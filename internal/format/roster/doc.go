@@ -2,7 +2,8 @@
 // server that has only the kit learns from the first phone whom to let in, and whom to wait for.
 //
 // Each term has one log of records, which only that term's server writes and signs (log.go). The roster is those logs,
-// applied in order of term (state.go). To add a kind of record, give [Change] a field, and fold it in there.
+// applied in order of term (state.go). To add a kind of record, give [Change] a field, fold it in there, and say in
+// voidrules.go what becomes of it if a revoked server wrote it.
 //
 // Its invariants:
 //  1. A log has one writer and only grows. So two copies merge by taking the longer of each log, and servers need no
@@ -13,7 +14,7 @@
 //     Phones carry the roster, and must not be able to add to it.
 //  4. A server's revocation is signed by the kit in force, and applies before all else. It voids whatever that server wrote
 //     beyond what the revocation lists, since a thief could have written that. A void act gives nobody a right,
-//     and gives none back (void.go).
+//     and gives none back (voidrules.go).
 //  5. A term's opening names the records that its server held (lineage.go). A roster that has lost part of its past
 //     therefore knows it, and a roll call from it cannot end in "whole". docs/internals/design.md has the argument.
 //  6. A record that this release cannot read changes nothing, and is kept and passed on, as the signature covers it.
@@ -63,15 +64,21 @@
 //   - Key 67, a forgery: a page did not match its vouching: one position of that page, as spans.
 //   - Key 72, void acts dismissed: their roster records, as spans.
 //   - Key 73, void positions whose events are safe at other positions: spans.
+//   - Key 300, admitted positions, whose entries an operator has accepted: spans.
 //   - Key 74, a trace: void entries of which a retiring phone had only the index: `[spans, [the ids at the first of those
 //     positions…]]`.
 //   - Key 81, a phone's events have forked, so it has been copied or restored: the phone.
 //   - Key 82, written-off positions that are back and safe, which ends their write-off: spans.
 //   - Key 83, how far some terms came, whose last entries a rebuild did not find: spans.
+//   - Key 330, how far some terms came that six or more have followed: `[[[term, last sequence number]], the entries of its
+//     own term so far]`. A second such record of one term shows what no server in between knew of.
+//   - Key 340, what seized phones wrote before: `[the time in their key 341, the ranges of ids that a sound phone held by then,
+//     the positions that were stamped by then, true if those are given]`.
 //   - Key 213, the kit is changed: the record that is given below.
 //   - Key 124, an import from another site: a map: 1, that site's extent; 2, where the import began here; 3, the extents of
 //     sites that it had imported with gaps; 4, its positions whose events were here already; 5, true at the end of a file; 6,
-//     the position here that follows its last gap.
+//     the position here that follows its last gap; 300, its positions whose entries keep them; 301, its blind spells, each a
+//     map: 1, the term that ended it; 2, when, in Unix milliseconds; 3, how many phones were given up.
 //   - Key 125, with a write-off, the writes that only an edge names: ranges of ids.
 //   - Key 240, a role: `[phone, role]`, with 0 for a carer, 1 for a reader and 2 for a holder.
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000
@@ -98,6 +105,7 @@
 //     Without it the record's own term is too, and all earlier terms if key 33 is absent.
 //   - Key 71, beside the end of a retirement: the latest boots of the device that erased itself.
 //   - Key 140, beside a phone's revocation: the ranges of ids that it was known to have written.
+//   - Key 341, beside a phone's revocation: when it was seized, in Unix milliseconds.
 //   - Key 228, beside a standby: the CRC-32 of the list of phones that its disk is locked against.
 //   - Key 243, beside an enrolment: the phone's role.
 //   - Key 110, beside an opening: true if imports in the term mark a lost link, so that a first event with no `after` is its

@@ -24,13 +24,15 @@ func (r *Roster) Excludes(by event.Term, s event.Span, seal uint64) bool {
 	stamper, _ := r.ServerOf(s.Term)
 	_, valid := r.Sealer(by, s)
 	revocation, revoked := r.revoked[stamper]
-	return r.CanVerify(by, s) && (!valid || revoked && !revocation.Positions.Covers(s) || len(r.Disavowed(by, s, seal)) > 0)
+	void := revoked && len(event.Spans{s}.Minus(revocation.Positions).Minus(r.admitted)) > 0
+	void = void || r.Continues(s.Term) && !r.admitted.Covers(s)
+	return r.CanVerify(by, s) && (!valid || void || len(r.Disavowed(by, s, seal)) > 0)
 }
 
 // CanVerify reports whether the roster has the openings that it takes to judge a seal: that of the run's own term, and
 // that of the term by, in which it was sealed.
 func (r *Roster) CanVerify(by event.Term, s event.Span) bool {
-	return r.logs[by] != nil && (r.logs[s.Term] != nil || run.IsDocket(s))
+	return r.logs[by] != nil && (r.HasTerm(s.Term) || run.IsDocket(s))
 }
 
 // EverSealed is a roster that accepts the seals of revoked servers too. It tells an excluded run from a forged one.

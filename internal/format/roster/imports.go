@@ -23,7 +23,11 @@ type Import struct {
 	Ended   bool           `cbor:"5,keyasint,omitempty"`
 	LastGap event.Position `cbor:"6,keyasint,omitzero"`
 	Locked  *LockedWrites  `cbor:"7,keyasint,omitempty"`
-	KeptOut KeptOut        `cbor:"236,keyasint,omitzero"`
+	// InPlace is the former positions whose entries keep them here. Each is void until it is admitted.
+	InPlace event.Spans `cbor:"300,keyasint,omitzero"`
+	KeptOut KeptOut     `cbor:"236,keyasint,omitzero"`
+	// BlindSpells is the former site's. Its phones cannot be heard here, so only a check of each chart ends their cautions.
+	BlindSpells []BlindSpell `cbor:"301,keyasint,omitempty"`
 }
 
 // LockedWrites is writes that an export knew of and lacked. The positions of a made-up term stand for them, in order.

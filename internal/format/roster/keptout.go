@@ -51,5 +51,5 @@ func (r *Roster) FormerKeptOut() KeptOut { return r.imports.keptOut }
 
 // KeptOutByRevocations is what this site's revocations keep out. It is given the positions that are known to be stamped.
 func (r *Roster) KeptOutByRevocations(stamped event.Spans) KeptOut {
-	return KeptOut{Void: event.SpansOf(r.Void()...), Notices: r.notices(stamped), Phones: slices.Clip(r.unerased)}
+	return KeptOut{Void: event.SpansOf(r.beyondRevocations()...), Notices: r.notices(stamped), Phones: slices.Clip(r.unerased)}
 }

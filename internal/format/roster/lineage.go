@@ -25,13 +25,15 @@ type Founding struct {
 
 // lineage is what a roster knows of its own past.
 type lineage struct {
-	founded  bool
-	small    bool
-	begun    event.Position // the first record that says either
-	cited    Vector         // by links
-	excused  Vector         // by the operator
-	unheard  map[event.Term][]event.Term
-	unlinked event.Spans // every position of the terms that were opened before links existed
+	founded bool
+	small   bool
+	begun   event.Position // the first record that says either
+	cited   Vector         // by links
+	excused Vector         // by the operator
+	unheard map[event.Term][]event.Term
+	oldEnds
+	ignorance map[event.Term][]event.Unheard // what Unheard gives; nil if that must be worked out again
+	unlinked  event.Spans                    // every position of the terms that were opened before links existed
 }
 
 func (l *lineage) apply(at event.Position, c Change) {

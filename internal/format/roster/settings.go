@@ -10,7 +10,14 @@ const (
 	SettingReportItems = "report-items" // the table of the daily report's items
 	SettingScores      = "scores"       // the table of early warning scores
 	SettingBeds        = "beds"         // the table of each ward's beds
+	SettingTests       = "tests"        // the table of tests that staff can request, with their critical limits
+	SettingOrderSets   = "order-sets"   // the table of drugs that are given or ordered together
 	SettingAbsentAfter = "absent-after" // how long a phone may be silent and still count, such as 24h
+	SettingWiFi        = "wifi"         // the Wi-Fi's name, a line break, and its password
+	SettingServerName  = "server "      // and then a server's key, in hex
+	SettingMirrors     = "mirrors"      // the addresses at which the leader calls its mirrors, with spaces between
+	SettingMachine     = "machine "     // and then a server's key: what that calls itself
+	SettingIsMirror    = "is-mirror "   // and then a server's key: not empty if it was first met as a mirror
 	SettingHandoverKey = "handover-key" // in hex, the public key to which phones encrypt a handover file
 )
 

@@ -23,6 +23,7 @@ type state struct {
 	formerCopied    []event.PhoneID
 	docketed        stretch.Ranges
 	imports         imports
+	continued       continued
 	addresses       []string
 	standbys        []Standby
 	servers         []Sighting
@@ -44,6 +45,7 @@ type state struct {
 	closed      bool
 	archived    event.Spans
 	salvaged    event.Spans
+	admitted    event.Spans
 	traces      []RecordedTrace
 	relics      []Relic
 	reached     event.Spans
@@ -55,6 +57,7 @@ type state struct {
 	decisions
 	voidActs
 	vouched
+	losses losses
 }
 
 // refold starts from nothing. Revocations of servers go first, since they void other records.
@@ -102,8 +105,12 @@ func (r *Roster) apply(at event.Position, c Change) {
 	}
 	if r.isVoid(at) {
 		r.applyVoid(at, c)
-		return
+	} else {
+		r.applyValid(at, c)
 	}
+}
+
+func (r *Roster) applyValid(at event.Position, c Change) {
 	r.replaceHeld(c)
 	r.lineage.apply(at, c)
 	r.noteHeard(at.Term, c)
@@ -111,6 +118,7 @@ func (r *Roster) apply(at event.Position, c Change) {
 	r.noteServer(c)
 	r.noteLogged(c)
 	r.noteLeftShares(c)
+	r.losses.apply(at, c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time
@@ -141,8 +149,12 @@ func (r *Roster) apply(at event.Position, c Change) {
 		}
 	case c.Revoke != 0:
 		r.revoke(at, c, false)
+	case c.Before != nil:
+		r.noteBefore(*c.Before)
 	case len(c.Dismiss) > 0:
 		r.dismissed = r.dismissed.Union(c.Dismiss)
+	case len(c.Admitted) > 0:
+		r.admitted = r.admitted.Union(c.Admitted)
 	case len(c.Salvaged) > 0:
 		r.salvaged = r.salvaged.Union(c.Salvaged)
 	case c.Trace != nil:
@@ -157,6 +169,9 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.noteFormer(c.Former)
 	case c.Import != nil:
 		r.imports.add(*c.Import)
+		if r.continued.name(c.Import.InPlace); c.Import.Ended {
+			r.continued.settled = r.admitted
+		}
 	case len(c.Docketed) > 0:
 		r.docketed = r.docketed.Union(c.Docketed)
 	case len(c.FormerCopied) > 0:
@@ -225,7 +240,7 @@ func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
 			m.Trusted = c.Stamped
 			m.Bounded = c.Bounded
 			if !held { // a stolen server must not vouch for a thief's writes
-				m.Written = c.Written
+				m.Written, m.Seized = c.Written, c.Seized
 			}
 			m.Retired = c.Erased && m.Line == m.Phone
 			m.ErasedBoots = c.ErasedBoots
@@ -334,8 +349,13 @@ func (r *Roster) Archived() event.Spans { return r.archived }
 // Opened is when the highest term was opened, in Unix seconds.
 func (r *Roster) Opened() int64 { return r.opened }
 
-// Void is the positions that revoked servers' terms had not reached when they were revoked.
+// Void is the positions that are kept out of the history until they are admitted.
 func (r *Roster) Void() event.Spans {
+	return r.beyondRevocations().Union(r.Continued()).Minus(r.admitted)
+}
+
+// beyondRevocations is the positions that revoked servers' terms had not reached when they were revoked.
+func (r *Roster) beyondRevocations() event.Spans {
 	var void event.Spans
 	for _, term := range r.terms {
 		if v, revoked := r.revoked[r.logs[term].server]; revoked {
@@ -345,13 +365,16 @@ func (r *Roster) Void() event.Spans {
 	return void
 }
 
+// Admitted is the positions that an operator has let into the history. Only a sound server's seal counts there.
+func (r *Roster) Admitted() event.Spans { return r.admitted }
+
 // Salvaged is the void positions whose events have been made safe in the history, at other positions.
 func (r *Roster) Salvaged() event.Spans { return r.salvaged }
 
 // Sealer is the key that may seal a span on behalf of term by, if any may.
 func (r *Roster) Sealer(by event.Term, s event.Span) (trust.Key, bool) {
 	key, ok := r.ServerOf(by)
-	if _, opened := r.ServerOf(s.Term); !ok || !opened || by < s.Term {
+	if !ok || !r.HasTerm(s.Term) || by < s.Term {
 		return key, false
 	}
 	v, revoked := r.revoked[key]

@@ -32,7 +32,7 @@ func (r *Roster) notices(stamped event.Spans) (notices []Notice) {
 }
 
 func (r *Roster) nextAfter(c cutOff, stamped event.Spans) event.Position {
-	void := r.Void()
+	void := r.beyondRevocations()
 	aware := func(term event.Term) bool {
 		return term == c.record.Term || r.logs[term] != nil && r.openedKnowing(term, c)
 	}

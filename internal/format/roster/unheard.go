@@ -7,15 +7,30 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Unheard gives, for each term that has any, the lower terms that its server had not heard of when it opened it. Only
-// clocks put such terms in order. A term from before links existed is taken to have heard of all. The map never changes.
-func (r *Roster) Unheard() map[event.Term][]event.Term { return r.unheard }
+// Unheard gives, for each term, what its server did not know of lower ones: the terms that it had not heard of when it opened
+// that, and what far older ones turned out to have. A term from before links existed is taken to have heard of all. The map never changes.
+func (r *Roster) Unheard() map[event.Term][]event.Unheard {
+	if r.ignorance == nil {
+		r.ignorance = map[event.Term][]event.Unheard{}
+		for term, lower := range r.unheard {
+			for _, other := range lower {
+				r.ignorance[term] = append(r.ignorance[term], event.UnheardTerm(other))
+			}
+		}
+		r.addLateEnds(r.ignorance)
+	}
+	return r.ignorance
+}
 
 // noteHeard follows a link in a term's log. A server that held a term also held all that this term's own links name.
 func (r *Roster) noteHeard(term event.Term, c Change) {
+	if c.OldEnds != nil {
+		r.noteOldEnds(term, c.OldEnds)
+	}
 	if c.Follows == nil {
 		return
 	}
+	r.ignorance = nil
 	unheard := slices.Clone(r.unheard[term])
 	if c.Open != nil {
 		unheard = r.beyondNewest(c.Follows.Records, term)

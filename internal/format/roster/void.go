@@ -7,22 +7,8 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// A record is void if a revoked server wrote it beyond what its revocation lists. A thief may have made it, and so may an
-// operator, on a shift that the revoking server had not heard from. Nobody can tell which, so a void act must neither
-// give a right nor give one back:
-//
-//   - The end of a token or of a slip stands, since another is easily made. So does a flag on an ended token's writes.
-//   - The revocation of a phone is held. The phone is shut out meanwhile, but not for good, or a thief could end them all.
-//   - An import is held, and counts meanwhile, since its records may be accepted and nothing else says what they lack. Its
-//     word on their authors stands, and so do its flags.
-//   - Any other act is held, and is not in force. So is its word that entries were lost: a thief must not make gaps, and
-//     nothing else may know of that one.
-//   - What it vouched for, or found forged or salvaged, counts for nothing. A sound server finds that out again.
-//
-// That is so too of the servers that a change of kit names. But no void act of any other server of a replaced kit is in force,
-// not even one that ends a right. There is no end to the servers that a thief could make with that kit.
-//
-// An act is held until an operator makes it again, or dismisses it.
+// A record is void if a revoked server wrote it beyond what its revocation lists. voidrules.go says what becomes of each kind.
+// This file keeps the acts that are held, each until an operator makes it again, or dismisses it.
 
 // voidActs is what a roster has of them.
 type voidActs struct {
@@ -37,44 +23,6 @@ type voidActs struct {
 func (r *Roster) isVoid(at event.Position) bool {
 	v, revoked := r.revoked[r.logs[at.Term].server]
 	return revoked && !v.Roster.Has(at)
-}
-
-// applyVoid folds a void record. It may have any fields at all, so only those that may stand are passed on.
-func (r *Roster) applyVoid(at event.Position, c Change) {
-	switch {
-	case c.Import != nil:
-		r.hold(at, Change{Import: c.Import})
-	case c.RevokeServer != nil:
-		if v := c.RevokeServer; r.isKitsWord(at, v) {
-			r.decisions.apply(at, Change{RevokeServer: v})
-			r.noteServer(Change{RevokeServer: v})
-		}
-	case r.isOutOfKit(at) && c.byOperator():
-		r.hold(at, c)
-	case r.isOutOfKit(at) && len(c.Doubted)+len(c.Flagged)+len(c.Former)+len(c.FormerCopied) > 0:
-	case c.Token != nil && c.Token.Revoked:
-		r.decisions.apply(at, Change{Token: c.Token, SignedOut: c.SignedOut, Stamped: c.Stamped, Bounded: c.Bounded})
-	case len(c.Doubted)+len(c.Flagged) > 0:
-		r.decisions.apply(at, Change{Doubted: c.Doubted, Flagged: c.Flagged})
-	case len(c.Former) > 0:
-		r.noteFormer(c.Former)
-	case len(c.FormerCopied) > 0:
-		r.formerCopied = slices.Concat(r.formerCopied, c.FormerCopied)
-	case len(c.NoteKeys) > 0: // notes may need them. They go first, since the last key of the site's is the one that encrypts.
-		r.noteKeys = slices.Concat(c.NoteKeys, r.noteKeys)
-	case c.SignIn != nil:
-		r.decisions.apply(at, Change{SignIn: c.SignIn})
-	case c.Enrol != nil:
-		e := c.Enrol
-		id := IDOf(e.Key)
-		r.disowned = append(r.disowned, Member{Line: id, Phone: id, Name: e.Name, Label: e.Name, Ward: e.Ward, FirstWard: e.Ward, Key: e.Key, Revoked: true})
-	case c.Clone != nil:
-		r.copies = append(r.copies, *c.Clone)
-	case c.Cancel != nil:
-		r.decisions.apply(at, Change{Cancel: c.Cancel, Renewed: c.Renewed})
-	case c.byOperator() || len(c.Reached) > 0:
-		r.hold(at, c)
-	}
 }
 
 func (r *Roster) isOutOfKit(at event.Position) bool { return r.outOfKit[r.logs[at.Term].server] }

@@ -52,7 +52,7 @@ func join[K comparable](c *chains, byName map[K]int, names []K, name K, entry in
 
 func (c *chains) complete(chain int) bool {
 	for _, i := range c.members[chain] {
-		if c.entries[i].Body == nil {
+		if c.entries[i].Body == nil && !c.entries[i].Detached() {
 			return false
 		}
 	}
@@ -63,7 +63,7 @@ func (c *chains) head(chain int) []byte {
 	var head event.Hash
 	for _, i := range c.members[chain] {
 		if c.digests[i] == (event.Hash{}) {
-			c.scratch = c.entries[i].Append(c.scratch[:0])
+			c.scratch = c.entries[i].AppendHashed(c.scratch[:0])
 			c.digests[i] = event.Digest(c.scratch)
 		}
 		head = event.Link(head, c.digests[i])

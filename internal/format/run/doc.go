@@ -43,7 +43,7 @@
 //   - A page seals all five. What is sent: index, essential and rest, since heads can be recomputed.
 //   - A slice of a page seals all five. What is sent: index, heads, authors and the slice.
 //
-// A large body is a run of its own, with bit 128 in `empty`. A page that leaves some out has the same bit. Its rest, and the
+// A large body, which is a blob or any other of 32 KiB that is not essential, is a run of its own, with bit 128 in `empty`. A page that leaves some out has the same bit. Its rest, and the
 // `bodies` of any slice of it, start with a list of at most 64, whose digests stand in the chains:
 //
 //	count(1) ‖ count × (place in the run(2) ‖ the entry's digest(32))

@@ -26,7 +26,32 @@ const (
 var errBadOmissions = errors.New("the list of bodies that are held apart is malformed")
 
 // IsLarge reports whether an entry's body is one to hold apart.
-func IsLarge(e event.Entry) bool { return !e.Essential && len(e.Body) >= LargeBody }
+func IsLarge(e event.Entry) bool { return !e.Essential && (len(e.Body) >= LargeBody || e.Detached()) }
+
+// apart reports whether the signer holds an entry's body apart. It always does a blob, which may not have come.
+func (s Signer) apart(e *event.Entry) bool { return (s.HoldsApart || e.Detached()) && IsLarge(*e) }
+
+// Bare is some entries without their blobs. It does not change them.
+func Bare(entries []event.Entry) []event.Entry {
+	if !slices.ContainsFunc(entries, func(e event.Entry) bool { return e.Body != nil && e.Detached() }) {
+		return entries
+	}
+	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].Event = entries[i].WithoutBlob()
+	}
+	return entries
+}
+
+// checkBlobs holds each blob to its entry, since no chain or fingerprint does.
+func checkBlobs(entries []*event.Entry) error {
+	for _, e := range entries {
+		if err := e.CheckBlob(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // An omission stands in a page for a body that is held apart.
 type omission struct {
@@ -36,10 +61,10 @@ type omission struct {
 
 type omissions []omission
 
-func omissionsOf(entries []event.Entry) (all omissions) {
+func (s Signer) omissionsOf(entries []event.Entry) (all omissions) {
 	for i := range entries {
-		if IsLarge(entries[i]) {
-			all = append(all, omission{Place: uint16(i), Digest: event.Digest(entries[i].Append(nil))})
+		if s.apart(&entries[i]) {
+			all = append(all, omission{Place: uint16(i), Digest: event.Digest(entries[i].AppendHashed(nil))})
 		}
 	}
 	return all
@@ -95,7 +120,10 @@ func (s *Seal) decodeBodies(scratch *codec.Scratch, data []byte, entries []*even
 	if err != nil || len(all) > 0 && len(entries) == 0 {
 		return err
 	}
-	return scratch.DecodeBodies(bodies, entries, MaxBodies)
+	if err := scratch.DecodeBodies(bodies, entries, MaxBodies); err != nil {
+		return err
+	}
+	return checkBlobs(entries)
 }
 
 // omitted is what the run's slice or its other bodies say is left out. It is empty if it has neither, or they cannot be opened.
@@ -114,6 +142,15 @@ func (r *Run) Omitted() (places []uint16) {
 		places = append(places, o.Place)
 	}
 	return places
+}
+
+// OmittedDigests is the digests of those entries, by position.
+func (r *Run) OmittedDigests() map[event.Position]event.Hash {
+	digests := map[event.Position]event.Hash{}
+	for _, o := range r.omitted() {
+		digests[event.Position{Term: r.Seal.Term, Seq: r.Seal.From + uint32(o.Place)}] = o.Digest
+	}
+	return digests
 }
 
 // omit has the chains go by the digests of the bodies that are left out.

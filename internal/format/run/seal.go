@@ -30,7 +30,7 @@ type Signer struct {
 }
 
 // Seal makes a run of consecutive entries of one page, with the given parts sealed.
-// Entries must have their bodies, except under an Index alone.
+// Entries must have their bodies, except under an Index alone, and for the blobs that a page leaves out.
 func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Run {
 	first := &entries[0]
 	last := &entries[len(entries)-1]
@@ -39,10 +39,10 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 		r.Seal.By = s.Term
 	}
 	var omitted omissions
-	if s.HoldsApart && parts == Page {
-		omitted = omissionsOf(entries)
+	if parts == Page {
+		omitted = s.omissionsOf(entries)
 	}
-	if len(omitted) > 0 || s.HoldsApart && parts == Whole && len(entries) == 1 && IsLarge(*first) {
+	if len(omitted) > 0 || len(entries) == 1 && (parts == Whole && s.apart(first) || parts == Index && first.Bare()) {
 		r.Seal.Empty |= Apart
 	}
 	r.Data[indexPart] = codec.EncodeIndex(entries, effort)
@@ -71,7 +71,8 @@ func (s Signer) Seal(entries []event.Entry, parts Parts, effort codec.Effort) Ru
 	return r
 }
 
-// SealAll seals consecutive entries of one page as few runs as their size allows.
+// SealAll seals consecutive entries of one page as few runs as their size allows. A picture that lacks its blob
+// gets only its index, unless a page names it.
 func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort) []Run {
 	var runs []Run
 	for len(entries) > 0 {
@@ -80,7 +81,10 @@ func (s Signer) SealAll(entries []event.Entry, parts Parts, effort codec.Effort)
 			runs = append(runs, s.Seal(entries[:n], parts, effort))
 		}
 		for i := 0; i < n && large > 0; i++ {
-			if IsLarge(entries[i]) {
+			switch {
+			case entries[i].Bare() && (parts != Page || large == n):
+				runs = append(runs, s.Seal(entries[i:i+1], Index, codec.Best))
+			case entries[i].Body != nil && s.apart(&entries[i]):
 				// Always with the same effort, so that every copy of it has the same seal, and so the same shares.
 				runs = append(runs, s.Seal(entries[i:i+1], Whole, codec.Best))
 			}
@@ -99,7 +103,7 @@ func (s Signer) nextRun(entries []event.Entry, parts Parts) (n, large int) {
 	for size, names := 0, 0; n < len(entries) && size < most && names <= mostNames; n++ {
 		names += entries[n].NameBytes()
 		switch {
-		case !s.HoldsApart || !parts.Has(Whole) || !IsLarge(entries[n]):
+		case !s.apart(&entries[n]) || !parts.Has(Whole):
 			size += len(entries[n].Body)
 		case parts == Page && large < MaxApart:
 			large++

@@ -51,6 +51,13 @@ func ItemOf(r run.Run) Item {
 	return it
 }
 
+// WithoutRest describes the same run before its ordinary bodies had come, but for its size.
+func (it Item) WithoutRest() Item {
+	key, _ := binary.Append(nil, binary.BigEndian, keyFields{keyPrefix, it.Span, it.Parts &^ run.Rest, it.Time, it.Seal, it.Signer})
+	earlier, _ := itemOf(string(key), 0)
+	return earlier
+}
+
 // IsKey reports whether a store's key is that of a run.
 func IsKey(key string) bool { return key != "" && key[0] == keyPrefix }
 

@@ -61,13 +61,3 @@ func (s *Store) DeleteWithheld(marks []Mark) {
 		return gone
 	})
 }
-
-// DocketBytes is the size of the dockets on the disk.
-func (s *Store) DocketBytes() (bytes int64) {
-	for _, it := range s.withheld {
-		if run.IsDocket(it.Span) {
-			bytes += int64(it.Size)
-		}
-	}
-	return bytes
-}

@@ -33,7 +33,8 @@ func BundleOf(chains []Chain) (b Bundle) {
 	return b
 }
 
-// Open unpacks a bundle, and checks each stretch as Stretch.Open does. It leaves out those that fail, and those whose
+// Open unpacks a bundle, and checks each stretch as Stretch.Open does, but that pictures may be bare.
+// It leaves out those that fail, and those whose
 // author is not among the keys.
 func (b Bundle) Open(site trust.Key, authors map[event.PhoneID]trust.Key) (chains []Chain) {
 	count := 0
@@ -50,7 +51,7 @@ func (b Bundle) Open(site trust.Key, authors map[event.PhoneID]trust.Key) (chain
 	for _, s := range b.Stretches {
 		n := s.IDs.Len()
 		if author, known := authors[s.IDs.Phone]; known {
-			if chain, err := s.check(site, author, events[:n:n]); err == nil {
+			if chain, err := s.checkAhead(site, author, events[:n:n]); err == nil {
 				chains = append(chains, chain)
 			}
 		}

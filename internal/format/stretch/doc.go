@@ -2,7 +2,7 @@
 //
 // A stretch is consecutive writes of one boot. Their author hashes them into a chain, and signs only the chain's last value:
 //
-//	head(n)   = event.Link(head(n-1), SHA-256('W' ‖ the canonical bytes of write n))
+//	head(n)   = event.Link(head(n-1), SHA-256('W' ‖ the canonical bytes of write n, less any blob))
 //	signature = Ed25519 over [the site's key, the id of the last write, head(last)]
 //
 // A stretch carries the head from before its first write, so it can be checked with no earlier write at hand. An author may

@@ -16,8 +16,8 @@ const (
 	MaxBytes  = 1 << 20
 	// MaxBreaks bounds the signatures that it takes to check one stretch.
 	MaxBreaks = 256
-	// MaxPacked bounds an encoded stretch. An honest author ends one long before that.
-	MaxPacked = 4 << 20
+	// MaxPacked bounds an encoded stretch. Only a picture brings one near that.
+	MaxPacked = event.MaxPicture + 2*MaxBytes
 )
 
 // Why a stretch is refused.
@@ -68,7 +68,7 @@ func headOf(head event.Hash, events []event.Event) event.Hash {
 }
 
 // Digest is the hash of one write. Two writes are the same only if their digests are.
-func Digest(e *event.Event) event.Hash { return event.Digest(e.Append([]byte{'W'})) }
+func Digest(e *event.Event) event.Hash { return event.Digest(e.AppendHashed([]byte{'W'})) }
 
 func message(site trust.Key, ids Range, head event.Hash) []byte {
 	return pack.Encode([]any{site, ids.Phone, ids.Boot, ids.To, head})
@@ -166,31 +166,24 @@ func (s Stretch) Events() ([]event.Event, error) {
 	if !s.IDs.Valid() || s.IDs.Len() > MaxWrites || s.Locked != nil {
 		return nil, ErrMalformed
 	}
-	events, err := codec.DecodeEvents(s.Index, s.Bodies, s.IDs.Len(), MaxBytes+event.MaxBody)
+	events, err := codec.DecodeEvents(s.Index, s.Bodies, s.IDs.Len(), MaxBytes+event.MaxPicture)
 	if err != nil {
 		return nil, ErrMalformed
 	}
 	return events, nil
 }
 
-// Times is when each write was made. It decodes no body, and is nil if the stretch is locked or malformed.
-func (s Stretch) Times() (times []int64) {
-	if !s.IDs.Valid() || s.IDs.Len() > MaxWrites || s.Locked != nil {
-		return nil
+func (s Stretch) check(site, author trust.Key, events []event.Event) (Chain, error) {
+	if slices.ContainsFunc(events, func(e event.Event) bool { return e.Bare() }) {
+		return Chain{}, ErrMalformed
 	}
-	entries, err := codec.DecodeIndex(s.Index, event.Position{}, s.IDs.Len())
-	if err != nil {
-		return nil
-	}
-	for i := range entries {
-		times = append(times, entries[i].Time)
-	}
-	return times
+	return s.checkAhead(site, author, events)
 }
 
-func (s Stretch) check(site, author trust.Key, events []event.Event) (Chain, error) {
+// checkAhead is check for writes whose pictures may be bare.
+func (s Stretch) checkAhead(site, author trust.Key, events []event.Event) (Chain, error) {
 	for i := range events {
-		if events[i].Check() != nil {
+		if events[i].CheckAhead() != nil {
 			return Chain{}, ErrMalformed
 		}
 	}

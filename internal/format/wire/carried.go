@@ -42,8 +42,9 @@ const (
 // Carrying lists all the writes that a phone holds for others. It goes ahead of the phone's first Report in a term, and
 // again after each change.
 type Carrying struct {
-	_   struct{} `cbor:",toarray"`
-	IDs stretch.Ranges
+	_ struct{} `cbor:",toarray"`
+	// IDs is those that it has vouched for to their authors, and Spread those of which it has a further copy. They may overlap.
+	IDs, Spread stretch.Ranges
 	// Rivals is those of the ids for which it has two different writes.
 	Rivals stretch.Ranges
 	// Since is the highest term that the phone knew of when it took the oldest of them.
@@ -57,6 +58,8 @@ type AskCarried struct {
 	_    struct{} `cbor:",toarray"`
 	Read Read
 	IDs  stretch.Ranges
+	// Whole asks for the pictures among them with their blobs. Otherwise they come bare, unless the holder cannot open them.
+	Whole bool
 }
 
 // Carried is long stretches as their holder stores them, and short ones in a bundle.
@@ -68,17 +71,12 @@ type Carried struct {
 
 // DropCarried releases a holder from writes that are safe without it.
 type DropCarried struct {
-	_   struct{} `cbor:",toarray"`
-	IDs stretch.Ranges
-	// Times is for those of them that the server knows only to have the same ids as its own. The holder keeps any that differ.
-	Times []SumOfTimes
-}
-
-// A SumOfTimes adds up when some writes were made.
-type SumOfTimes struct {
-	_   struct{} `cbor:",toarray"`
-	IDs stretch.Range
-	Sum int64
+	_ struct{} `cbor:",toarray"`
+	// IDs is for its first copies, and Spread for its spread ones.
+	IDs, Spread stretch.Ranges
+	// Unproved is those of them that the server knows only to have the same ids as its own. The holder keeps those until it
+	// has sent ProveCarried, and has the answer.
+	Unproved stretch.Ranges
 }
 
 // Taken tells a phone that the server has some of its waiting writes already. The phone treats them as sent.
@@ -86,8 +84,8 @@ type Taken struct {
 	_    struct{} `cbor:",toarray"`
 	IDs  stretch.Ranges
 	Last bool // the server will ask for no more, so later writes go unasked
-	// Times is the sum of when those were written. If the phone's have another, it sends them after all.
-	Times int64
+	// Contents is the sum of their event.Event.ContentSum. If the phone's have another, it sends them after all.
+	Contents uint64
 }
 
 // Placed is a receipt with no index, for writes that are on three phones already.

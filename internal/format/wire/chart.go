@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -22,6 +24,7 @@ type Chart struct {
 	Entity  event.Entity
 	Recent  int    // as it was asked for
 	Packed  []byte // canonical entries, deflated: the history in order, and then its second stamps
+	Coded   *Batch // the same, in place of Packed
 	Seconds int    // how many of them are second stamps
 	// Tally is every entry that the chart stands for, whether it is here, was had already, or was left out as old.
 	Tally    census.Tally
@@ -32,10 +35,14 @@ type Chart struct {
 	Cleared  event.Spans    // the written-off positions that can hide no entry of this chart
 	Sought   event.Spans    // as a report.Snapshot gives it
 	Unsent   bool           // it may lack a write that never reached a server, whatever its standing
+	// Early says that it has all that care needs, though its standing is that of a rebuild. Old routine entries may be absent.
+	Early bool
+	// Stands is set with Early. It is the counts in the chart's chain that the answer stands for, with those absent entries.
+	Stands event.Spans
 }
 
-// MaxChart bounds a chart's canonical bytes.
-const MaxChart = 16 << 20
+// MaxChart bounds a chart's canonical bytes. It has room for the largest picture.
+const MaxChart = event.MaxPicture + 64<<10
 
 // Pack sets the chart's entries.
 func (c *Chart) Pack(entries []event.Entry) {
@@ -46,8 +53,30 @@ func (c *Chart) Pack(entries []event.Entry) {
 	c.Packed = pack.Deflate(canonical)
 }
 
+// Squeeze is Pack for an answer in which air matters more than work.
+func (c *Chart) Squeeze(entries []event.Entry) {
+	const fewest, most, longestBody = 8, 4096, MaxBatchBodies / 4096
+	unfit := func(e event.Entry) bool { return e.Body == nil || len(e.Body) > longestBody }
+	if len(entries) < fewest || len(entries) > most || slices.ContainsFunc(entries, unfit) {
+		c.Pack(entries)
+		return
+	}
+	c.Coded = new(NewBatch(entries))
+}
+
+// Bytes is about how many the chart's entries take.
+func (c *Chart) Bytes() int {
+	if c.Coded != nil {
+		return len(c.Coded.Index) + len(c.Coded.Bodies)
+	}
+	return len(c.Packed)
+}
+
 // Entries unpacks the chart.
 func (c *Chart) Entries() ([]event.Entry, error) {
+	if c.Coded != nil {
+		return c.Coded.Entries()
+	}
 	canonical, err := pack.Inflate(c.Packed, MaxChart)
 	if err != nil {
 		return nil, err

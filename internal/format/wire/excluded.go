@@ -1,7 +1,9 @@
 package wire
 
 import (
-	"lifeboat/internal/format/run"
+	"maps"
+	"slices"
+
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
@@ -28,13 +30,7 @@ type DropExcluded struct {
 	Marks []runstore.Mark
 }
 
-// KeepDocket asks a phone to keep a docket among its excluded runs. If it has the room, its next report has the mark.
-type KeepDocket struct {
-	_   struct{} `cbor:",toarray"`
-	Run run.Run
-}
-
-// Voids goes before held events, to or from a mirror, and says where a revoked server had stamped them.
+// Voids goes before the held events that a mirror hands over, and says where a revoked server had stamped them.
 type Voids struct {
 	_      struct{} `cbor:",toarray"`
 	Stamps []VoidStamp
@@ -50,11 +46,21 @@ type VoidStamp struct {
 func (*Voids) kind() byte        { return 53 }
 func (*AskExcluded) kind() byte  { return 50 }
 func (*DropExcluded) kind() byte { return 51 }
-func (*KeepDocket) kind() byte   { return 214 }
 
 func init() {
-	register[KeepDocket]()
 	register[AskExcluded]()
 	register[DropExcluded]()
 	register[Voids]()
+}
+
+// VoidsOf is the messages that give the event at each of some void positions.
+func VoidsOf(void map[event.Position]event.ID) (all []Message) {
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(void), event.Position.Compare), MaxBatch) {
+		var m Voids
+		for _, at := range some {
+			m.Stamps = append(m.Stamps, VoidStamp{At: at, ID: void[at]})
+		}
+		all = append(all, &m)
+	}
+	return all
 }

@@ -149,6 +149,8 @@ type Report struct {
 	Clock     ClockReading
 	// Unreadable counts the writes of its outbox that the client had to start without.
 	Unreadable int
+	// Newest is the id of the client's last write, or zero.
+	Newest event.ID
 }
 
 // Inventory is the runs that a client holds.
@@ -169,8 +171,10 @@ type Appetite struct {
 	MaxAge     int64    // seconds, or zero
 	ShareBytes int64    // what its shares take now
 	Scoped     bool     // it keeps only some charts of the pages that it is sent
+	Strict     bool     // it will keep nothing beyond its age and scope for the sake of a raid
 	KeepAll    bool     // it keeps every page readable, and takes no shares
 	CountRoom  int64    // bytes for the directory's counts
+	BatteryLow bool     // it is to be sent only the shares of large bodies that cannot wait
 }
 
 // Ping checks that the other side is there. The server answers with its own.
@@ -180,4 +184,5 @@ type Ping struct {
 	Hush       bool // the channel is full for a long while yet, so an idle client should ping less often
 	WaitingFor int  // about how many more phones a rebuild needs
 	Troubles   Troubles
+	Widespread event.Position // as in Safe
 }

@@ -36,6 +36,7 @@ type Hub struct {
 	Addresses []string // only hosts know what they mean
 	Powered   bool     // it is always on
 	Slow      bool     // its radio is much slower than the others'
+	Wired     bool     // it is on a cable, so what it passes on crosses the air once and not twice
 }
 
 // Valid reports whether the addresses are within their limits.
@@ -48,14 +49,14 @@ func (h Hub) Equal(other Hub) bool {
 	return h.Compare(other) == 0 && slices.Equal(h.Addresses, other.Addresses)
 }
 
-// Compare ranks phones, the best first: those that listen, then the fast, then the powered, and then by id. Every phone
-// ranks them alike, so phones that can reach each other choose the same hubs with no election.
+// Compare ranks phones, the best first: those that listen, then the fast, the wired and the powered, and then by id.
+// Every phone ranks them alike, so phones that can reach each other choose the same hubs with no election.
 func (h Hub) Compare(other Hub) int {
 	return cmp.Or(cmp.Compare(h.faults(), other.faults()), cmp.Compare(h.Phone, other.Phone))
 }
 
 func (h Hub) faults() (weight int) {
-	for _, fault := range []bool{len(h.Addresses) == 0, h.Slow, !h.Powered} {
+	for _, fault := range []bool{len(h.Addresses) == 0, h.Slow, !h.Wired, !h.Powered} {
 		weight *= 2
 		if fault {
 			weight++

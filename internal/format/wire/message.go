@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the protocol's version.
-const Version = 6
+const Version = 7
 
 // Limits on what a peer may send.
 const (
@@ -52,6 +52,9 @@ func register[T any, P interface {
 	*T
 	Message
 }]() {
+	if _, taken := blank[P(nil).kind()]; taken {
+		panic(fmt.Sprintf("%T has another message's kind", P(nil)))
+	}
 	blank[P(nil).kind()] = func() Message { return P(new(T)) }
 }
 

@@ -10,17 +10,21 @@ import (
 // This file has the messages between two phones. The one that dialled is the member, and the other is its hub. Either may
 // also send Roster.
 
-func (*PeerHello) kind() byte { return 160 }
-func (*PeerProof) kind() byte { return 161 }
-func (*Present) kind() byte   { return 162 }
-func (*Crew) kind() byte      { return 163 }
-func (*Offer) kind() byte     { return 164 }
-func (*Forwards) kind() byte  { return 165 }
-func (*Replies) kind() byte   { return 166 }
+func (*PeerHello) kind() byte   { return 160 }
+func (*PeerProof) kind() byte   { return 161 }
+func (*Present) kind() byte     { return 162 }
+func (*Crew) kind() byte        { return 163 }
+func (*Offer) kind() byte       { return 164 }
+func (*Forwards) kind() byte    { return 165 }
+func (*Replies) kind() byte     { return 166 }
+func (*Probe) kind() byte       { return 215 }
+func (*Probed) kind() byte      { return 216 }
+func (*ServerFound) kind() byte { return 217 }
 
 func init() {
 	for _, add := range []func(){
 		register[PeerHello], register[PeerProof], register[Present], register[Crew], register[Offer], register[Forwards], register[Replies],
+		register[Probe], register[Probed], register[ServerFound],
 	} {
 		add()
 	}
@@ -55,6 +59,7 @@ type Present struct {
 	TooLong int
 	// Holders is the phones that carry the member's writes. It wants to know which are in reach.
 	Holders []event.PhoneID
+	Idle    bool // it has a server, and only keeps the link ready
 }
 
 // Crew names the holders that a hub advises its members to use.
@@ -65,6 +70,24 @@ type Crew struct {
 	Hubs []Hub
 	// Here and Away answer a Present's Holders. Both are empty in a Crew that was not asked for.
 	Here, Away []event.PhoneID
+	Busy       bool // they write so fast that they should leave further copies to spreading, which batches them
+	ShortOfAir bool // members should ask for few copies, and send nothing that can wait
+}
+
+// Probe asks a hub whether it is there. The hub answers at once with Probed.
+type Probe struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Probed names the member's parcels for which the hub has yet to send some reply.
+type Probed struct {
+	_       struct{} `cbor:",toarray"`
+	Pending []uint32
+}
+
+// ServerFound tells a hub's members that it has a server again, so that they look for one now.
+type ServerFound struct {
+	_ struct{} `cbor:",toarray"`
 }
 
 // A Part is some or all of a parcel, which is one encoded stretch.
@@ -84,6 +107,16 @@ type Offer struct {
 	To   []event.PhoneID
 	Bulk bool // nobody is waiting at a screen for it
 	Part Part
+	// Posts lets the hub show the parcel's writes to colleagues, so that their author need not send them twice. The part is
+	// then a whole parcel.
+	Posts []PostSignature
+}
+
+// A PostSignature makes a post of the write in a parcel that has some counter.
+type PostSignature struct {
+	_         struct{} `cbor:",toarray"`
+	Counter   uint32
+	Signature trust.Signature
 }
 
 // Forwards is a batch of offers for one holder.

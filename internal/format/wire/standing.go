@@ -20,6 +20,16 @@ type Caveats struct {
 	Unheard, Except []string
 }
 
-func (*SiteStanding) kind() byte { return 235 }
+// SyncSoon tells a mirror that its next sync would bring something that it is not sent unasked: a large body, history that has
+// come back, or a rebuild's backlog.
+type SyncSoon struct {
+	_ struct{} `cbor:",toarray"`
+}
 
-func init() { register[SiteStanding]() }
+func (*SiteStanding) kind() byte { return 235 }
+func (*SyncSoon) kind() byte     { return 246 }
+
+func init() {
+	register[SiteStanding]()
+	register[SyncSoon]()
+}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+
 	"lifeboat/internal/format/checkpoint"
 
 	"lifeboat/internal/format/codec"
@@ -20,6 +21,7 @@ const (
 )
 
 // Submit carries a phone's writes, oldest first. A few small ones go unasked; the rest wait for an AskOutbox.
+// A picture goes bare, and waits for an AskBlob.
 type Submit struct {
 	_             struct{} `cbor:",toarray"`
 	Count         int
@@ -44,7 +46,7 @@ func (s *Submit) Events() ([]event.Event, error) {
 	if s.Count < 0 || s.Count > MaxBatch {
 		return nil, errors.New("a batch with too many writes")
 	}
-	return codec.DecodeEvents(s.Index, s.Bodies, s.Count, MaxBatchBytes+event.MaxBody)
+	return codec.DecodeEvents(s.Index, s.Bodies, s.Count, MaxBatchBytes+event.MaxPicture)
 }
 
 // Waiting says that the phone has writes that are too many or too large to send unasked.
@@ -98,6 +100,8 @@ type Held struct {
 type Safe struct {
 	_         struct{} `cbor:",toarray"`
 	Positions event.Spans
+	// Widespread is how far the server's entries are on enough phones to outlive a raid, or zero.
+	Widespread event.Position
 }
 
 // Plan answers a wish to sync. What is new follows, and then Synced.

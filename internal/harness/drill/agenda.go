@@ -35,6 +35,18 @@ func (a *agenda) add(c cue) {
 	slices.SortStableFunc(*a, func(x, y cue) int { return cmp.Compare(x.at, y.at) })
 }
 
+// addEnd adds the end of a step. That comes before a server's start at the same time: a rebuild is timed on the phones that are
+// in reach at its start, and with the router still down there would be none.
+func (a *agenda) addEnd(end cue) {
+	i := slices.IndexFunc(*a, func(c cue) bool {
+		return c.at > end.at || c.at == end.at && c.step != nil && c.step.Do == scenario.ServerStarts
+	})
+	if i < 0 {
+		i = len(*a)
+	}
+	*a = slices.Insert(*a, i, end)
+}
+
 // skipLimit is the latest time to which the clock may skip.
 func (a agenda) skipLimit(end float64) float64 {
 	for _, c := range a {

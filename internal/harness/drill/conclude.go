@@ -39,9 +39,10 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 	report := &Report{Name: d.Scenario.Name, Seed: d.Scenario.Seed, EndedS: math.Round(d.stage.Clock.T()), Rebuilds: []Rebuild{}}
 	servers := d.measure(report, director.routine)
 	d.measureOutage(report, director.outage)
+	d.measureRecovery(report, director.stoppedAt)
 	for _, r := range report.Rebuilds { // judging a large site takes minutes
-		d.say("not yet judged: server %s had the charts in use %s, and settled %s, with %.1f s of CPU, %.1f in its loop, and %.0f MiB",
-			r.Server, after(r.ChartsInUseS), after(r.SettledS), r.ServerCPUS, r.LoopCPUS, r.ServerPeakMiB)
+		d.say("not yet judged: server %s had care ready %s, its board %s, the charts in use %s, and settled %s, with %.1f s of CPU, %.1f in its loop, and %.0f MiB",
+			r.Server, after(r.CareReadyS), after(r.BoardS), after(r.ChartsInUseS), after(r.SettledS), r.ServerCPUS, r.LoopCPUS, r.ServerPeakMiB)
 	}
 	if err := d.writeJSON(timesFile, report.Rebuilds); err != nil {
 		return nil, err
@@ -57,18 +58,22 @@ func (d *drill) conclude(ctx context.Context, director *director) (*Report, erro
 	}
 	d.tryPromises(report)
 	d.remark(report)
+	d.countLosses(report)
 	report.TookS = math.Round(time.Since(d.began).Seconds()*10) / 10
 	return report, d.writeJSON(reportFile, report)
 }
 
 // measure fills in the report's figures, and returns the server of each rebuild.
 func (d *drill) measure(report *Report, day *window) (servers []*stage.Server) {
-	waits := d.site.Book.SafeWaits(day.from, day.to)
+	waits := d.site.Book.SafeWaits(day.from, day.to, func(int) bool { return false })
 	report.SafeP99Ms = waits.P99Ms()
 	report.SafeSamples = len(waits)
+	report.RoutineSeenP99Ms = d.site.Book.SeenWaits(day.from, day.to, day.to, d.stage.Viewers()).P99Ms()
+	report.RoutineProtectedP99Ms = logbook.WaitsOf(d.site.Book.Protections(day.from, day.to), day.to).P99Ms()
 	d.measureFreezes(report)
 	report.RoutineAirBytes = day.airBytes
 	report.RoutineAirShare = math.Round(day.airShare*1000) / 1000
+	report.RoutineMessages = day.messages
 	report.Pockets = day.pockets()
 	peak := d.site.PeakBytes
 	for _, p := range d.stage.Phones {
@@ -97,10 +102,11 @@ func (d *drill) measureOutage(report *Report, outage *window) {
 	waits := d.site.Book.CopiedWaits(outage.from, outage.to, d.stage.Clock.T())
 	report.CopiedP99Ms = new(waits.P99Ms())
 	report.CopiedSamples = len(waits)
-	waits = d.site.Book.SeenWaits(outage.from, outage.to, d.stage.Clock.T(), d.stage.Viewers())
+	waits = d.site.Book.OutageSeenWaits(outage.from, outage.to, d.stage.Clock.T(), d.stage.Viewers())
 	report.SeenP99Ms = new(waits.P99Ms())
 	report.SeenSamples = len(waits)
 	report.OutageAirShare = new(math.Round(outage.airShare*1000) / 1000)
+	report.OutageMessages = outage.messages
 	report.OutagePockets = outage.pockets()
 }
 
@@ -160,6 +166,15 @@ func (d *drill) tryPromises(report *Report) {
 			report.PromisedUntilS = new(float64(promise.PromisedUntil.UnixMilli()-d.site.Epoch.Wall(0)) / 1000)
 		}
 	}
+}
+
+// countLosses adds the ages of what was lost for good, and then names each promised time that was missed.
+func (d *drill) countLosses(report *Report) {
+	losses := d.site.Book.Losses(report.LostLines, report.EndedS)
+	report.PicturesWritten, report.PicturesLostForGood = losses.PicturesWritten, losses.Pictures.Count
+	report.OldestLostS = math.Round(losses.Text.Oldest*10) / 10
+	report.OldestPictureLostS = math.Round(losses.Pictures.Oldest*10) / 10
+	report.findMisses(survival{Losses: losses, enough: d.stage.EnoughSurvived(), periodS: d.Scenario.Sync.PeriodS})
 }
 
 // remark adds what the stage saw for itself.

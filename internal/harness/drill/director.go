@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/harness/drill/chatter"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
@@ -28,17 +29,20 @@ type director struct {
 	tended       float64
 	staggerUntil float64 // until when the drill, and not their own timers, starts the phones' syncs
 	pace
-	routine *window // the ordinary day, just before the first fault
-	outage  *window // nil if no outage is long enough to be measured
-	said    time.Time
+	routine   *window // the ordinary day, just before the first fault
+	outage    *window // nil if no outage is long enough to be measured
+	stoppedAt float64 // when the writes stopped
+	said      time.Time
+	airSaid   airReading
 }
 
 func newDirector(s *stage.Stage, everyLine bool) *director {
 	d := &director{Stage: s, everyLine: everyLine, realUntil: math.Inf(-1), pace: newPace()}
+	d.agenda.add(cue{at: liveFrom(s.Scenario) + s.Scenario.Sync.PeriodS, do: d.openApps})
+	d.agenda.holdAfterShock(s.Scenario)
 	d.routine = d.agenda.measure(s, firstFault(s.Scenario), s.Scenario.LeadInS)
 	if end, ok := outageWindowEnd(s.Scenario); ok {
 		d.outage = d.agenda.measure(s, end, s.Scenario.OutageRealS)
-		s.TimeViews(end-s.Scenario.OutageRealS, end+s.Scenario.OutageRealS) // the window may end late
 	}
 	_, steps := splitTimeline(s.Scenario)
 	for _, step := range steps {
@@ -67,12 +71,15 @@ func (d *director) run(ctx context.Context, from float64, feed stage.Feed) error
 			return err
 		}
 		t := d.Clock.T()
-		idle := t >= d.realUntil && !d.pressed()
+		idle := t >= d.realUntil && !d.pressed() && !d.Watching()
 		if len(d.agenda) == 0 && (t >= d.Scenario.RunS || idle && d.nothingLeft()) {
 			return d.wrapUp(ctx)
 		}
 		var err error
-		if to := min(d.agenda.skipLimit(d.Scenario.RunS), t+d.stride(t)); idle && to > t {
+		limit := d.agenda.skipLimit(d.Scenario.RunS)
+		to := min(limit, t+d.stride(t))
+		d.Hurry(idle && to < limit)
+		if idle && to > t {
 			err = d.hop(ctx, to)
 		} else {
 			err = d.tick(ctx)
@@ -81,6 +88,11 @@ func (d *director) run(ctx context.Context, from float64, feed stage.Feed) error
 			return err
 		}
 	}
+}
+
+func (d *director) openApps() error {
+	d.Say("t=%.1f  opening the apps", d.Clock.T())
+	return d.OpenApps()
 }
 
 // tick lets a moment of real time pass.
@@ -147,7 +159,7 @@ func (d *director) begin(step scenario.Step) error {
 	}
 	d.dwellOn(step.Do)
 	if end := step.AtS + step.ForS; undo != nil && step.ForS > 0 && end <= d.Scenario.RunS {
-		d.agenda.add(cue{at: end, do: func() error {
+		d.agenda.addEnd(cue{at: end, do: func() error {
 			d.Say("t=%.1f  %s is over", d.Clock.T(), step.Do)
 			defer d.dwellOn(step.Do)
 			return undo()
@@ -174,5 +186,28 @@ func (d *director) tell() {
 	}
 	for _, server := range d.Live() {
 		d.Say("t=%.1f  server %s: %s", d.Clock.T(), server.Name, server.Summary())
+	}
+	d.tellOfAir()
+}
+
+// An airReading is the traffic so far.
+type airReading struct {
+	t        float64
+	airtime  time.Duration
+	messages chatter.Table
+}
+
+// tellOfAir says what the channels have carried, after each stretch of real time.
+func (d *director) tellOfAir() {
+	const everyS = 10
+	last, t := d.airSaid, d.Clock.T()
+	unbroken := last.messages != nil && d.Clock.RanAt(last.t)
+	if unbroken && t < last.t+everyS {
+		return
+	}
+	d.airSaid = airReading{t: t, airtime: d.Traffic().Airtime, messages: d.Chatter.Since(nil)}
+	if unbroken {
+		share := (d.airSaid.airtime - last.airtime).Seconds() / (t - last.t) / float64(len(d.Channels))
+		d.Say("t=%.1f  the air was %.0f%% full for %.0f s: %s", t, 100*share, t-last.t, d.Chatter.Since(last.messages).Heaviest())
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/history"
+	"lifeboat/internal/harness/drill/machine"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
 )
@@ -69,6 +70,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}()
 	if err := d.readInput(); err != nil {
 		return nil, err
+	}
+	if d.Scenario.Server.CPUSlowdown > 1 && !machine.CanSlowDown {
+		return nil, machine.ErrCannotSlowDown
 	}
 	if err := d.openOut(); err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 func small(t *testing.T, fields string, timeline ...string) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Parse(fmt.Appendf(nil, `{
-		"events": 600, "history_hours": 6, "writes_per_s": 2, "lead_in_s": 2, "outage_real_s": 0, "phones": {"count": 6, "wards": 2},
+		"events": 600, "history_hours": 6, "writes_per_s": 2, "lead_in_s": 2, "outage_real_s": 0, "watch_s": 0, "phones": {"count": 6, "wards": 2},
 		"server": {"page_size": 256}, %s "timeline": [%s]}`, fields, strings.Join(timeline, ",")))
 	if err != nil {
 		t.Fatal(err)

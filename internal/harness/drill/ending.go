@@ -26,25 +26,32 @@ func (d *director) wrapUp(ctx context.Context) error {
 	if err := d.StopWriting(ctx); err != nil {
 		return err
 	}
-	if len(d.Live()) == 0 {
+	d.stoppedAt = d.Clock.T()
+	witness := len(d.Live()) == 0
+	switch {
+	case witness:
 		d.Note("no server was running at the end, so a blank one was started to judge what the phones hold")
 		if err := d.begin(scenario.Step{Do: scenario.ServerStarts, Server: lastServer, Disk: "blank", Address: "same"}); err != nil {
 			return err
 		}
-	} else if d.pressed() {
+	case d.pressed():
 		d.Note("run_s came in the middle of a rebuild, which was allowed to finish with no more writes")
+	case d.Watching():
+		d.Note("run_s came before the screens and the board were right, so they were watched with no more writes")
 	}
 	if err := d.FreeDisks(); err != nil {
 		return err
 	}
 	d.CallRoll()
-	for d.pressed() || d.Clock.T() < d.realUntil {
+	for d.pressed() || !witness && d.Watching() || d.Clock.T() < d.realUntil {
 		d.tended = d.Clock.T() // nobody else wakes now
 		if err := d.tick(ctx); err != nil {
 			return err
 		}
 	}
-	d.SetSkipping(true)
+	if err := d.SetSkipping(true); err != nil {
+		return err
+	}
 	return d.rest(ctx)
 }
 

@@ -31,6 +31,16 @@ func TestASiteFromAnotherBuildIsUsedOnlyIfAskedFor(t *testing.T) {
 	}
 }
 
+func TestLostPicturesAreNoFalseClaim(t *testing.T) {
+	t.Parallel()
+	s := small(t, `"phones": {"count": 20, "wards": 2}, "photos": {"per_day": 40, "kb": 100},`,
+		destroyed, `{"at_s": 0, "do": "phone_lost", "phones": "0-17"}`, replaced)
+	report := pass(t, drill.Options{Scenario: s})
+	if report.PicturesLostForGood == 0 || report.MissingListed == 0 {
+		t.Errorf("two phones of twenty were to be too few for the pictures:\n%v", report)
+	}
+}
+
 func TestPhotosComeBackWithTheRest(t *testing.T) {
 	t.Parallel()
 	report := pass(t, drill.Options{Scenario: small(t, `"photos": {"per_day": 100, "kb": 100},`, destroyed, replaced)})

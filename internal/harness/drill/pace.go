@@ -23,6 +23,8 @@ const (
 	// stalledAfter is how long a rebuild may fetch nothing, or make nothing safe, on a quiet channel, before the
 	// drill says so and skips on.
 	stalledAfter = 20 * time.Second
+	// jammedAfter is the same on a channel that stays full, as when the phones' own dials and searches keep it so.
+	jammedAfter = 5 * time.Minute
 	// lastWrites is the real time that follows a rebuild, so that no skip is added to the wait of a write at its end.
 	lastWrites = 1500 * time.Millisecond
 	// hopPatience is how long a hop waits for phones that are getting nowhere. After one that was in vain, the next
@@ -66,7 +68,7 @@ func (v *rebuildWatch) gathering(server *stage.Server) bool {
 // proving reports whether a server has all that its checkpoint covers, and is still decoding it. Reads of charts may be
 // waiting for that, and a skip would be added to their times.
 func proving(last gauge.Reading) bool {
-	return last.Verdict == checkpoint.Checking && last.State == string(server.Rebuilding)
+	return last.Provisional || last.Verdict == checkpoint.Checking && last.State == string(server.Rebuilding)
 }
 
 func newPace() pace { return pace{rebuilds: map[*stage.Server]*rebuildWatch{}} }
@@ -109,12 +111,13 @@ func (d *director) fetching(server *stage.Server, v *rebuildWatch) bool {
 	if v.stalled {
 		patience = hopPatience
 	}
-	if creditors == 0 || min(server.Gauge.Idle(), time.Since(v.newcomerAt), time.Since(d.busyAt)) < patience {
+	idle := min(server.Gauge.Idle(), time.Since(v.newcomerAt))
+	if creditors == 0 || min(idle, time.Since(d.busyAt)) < patience && idle < jammedAfter {
 		return creditors > 0
 	}
 	if !v.stalled {
 		v.stalled = true
-		d.Note("server %s fetched nothing for %s, though %d awake phones had more for it, so time was skipped", server.Name, patience, creditors)
+		d.Note("server %s fetched nothing for %s, though %d awake phones had more for it, so time was skipped", server.Name, idle.Round(time.Second), creditors)
 	}
 	return false
 }
@@ -136,7 +139,7 @@ func (d *director) securing(server *stage.Server, v *rebuildWatch) bool {
 	if v.unsecured {
 		patience = hopPatience
 	}
-	if min(idle, time.Since(d.busyAt)) < patience {
+	if min(idle, time.Since(d.busyAt)) < patience && idle < jammedAfter {
 		return true
 	}
 	if !v.unsecured {
@@ -186,6 +189,9 @@ func (d *director) stride(t float64) float64 {
 	if d.awaited() {
 		return max(shortHopS, min(gap/hopsInGap, (t-d.lastCue)/60))
 	}
+	if len(d.Live()) == 0 { // a hop's writes spread in the next one, so the last hops before a step are short
+		return max(shortHopS, min(gap/hopsInGap, (d.agenda.skipLimit(d.Scenario.RunS)-t)/2))
+	}
 	return max(shortHopS, gap/hopsInGap)
 }
 
@@ -199,7 +205,9 @@ func (d *director) hop(ctx context.Context, to float64) error {
 	if d.pressed() {
 		return d.Run()
 	}
-	d.SetSkipping(true)
+	if err := d.SetSkipping(true); err != nil {
+		return err
+	}
 	if err := d.AwaitWrites(ctx, to); err != nil {
 		return err
 	}
@@ -216,6 +224,5 @@ func (d *director) hop(ctx context.Context, to float64) error {
 	d.busyAt = time.Time{}
 	d.looked = time.Now()
 	d.tell()
-	d.SetSkipping(false)
-	return errors.Join(err, d.Run())
+	return errors.Join(err, d.SetSkipping(false), d.Run())
 }

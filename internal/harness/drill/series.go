@@ -22,6 +22,9 @@ type Series struct {
 	FalseClaims int `json:"false_claims"`
 	Written     int `json:"written"`
 	Recovered   int `json:"recovered"`
+	LostForGood int `json:"lost_for_good"`
+	// Missed is the seeds that missed a promised time.
+	Missed []uint64 `json:"missed"`
 	// Failed is the seeds that broke a promise, or could not be judged.
 	Failed []uint64 `json:"failed"`
 }
@@ -29,7 +32,7 @@ type Series struct {
 // RunSeries runs the schedules of count seeds from the first, some at a time, and writes one line for each to log.
 // Each one's results go to a folder of its own within options.Out.
 func RunSeries(ctx context.Context, options Options, first uint64, count, atOnce int, log io.Writer) (*Series, error) {
-	series := &Series{Failed: []uint64{}}
+	series := &Series{Failed: []uint64{}, Missed: []uint64{}}
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(atOnce)
@@ -62,6 +65,10 @@ func (s *Series) add(seed uint64, r *Report, err error) (outcome string) {
 	if err != nil {
 		return "NO VERDICT: " + err.Error()
 	}
+	if len(r.Missed) > 0 {
+		s.Missed = append(s.Missed, seed)
+	}
+	s.LostForGood += r.LostForGood
 	s.Lost += r.Lost
 	s.Duplicated += r.Duplicated
 	s.Reordered += r.Reordered
@@ -75,9 +82,16 @@ func (s *Series) add(seed uint64, r *Report, err error) (outcome string) {
 // OK reports whether every drill was judged, and kept every promise.
 func (s *Series) OK() bool { return len(s.Failed) == 0 }
 
+// Flawless reports whether every drill was.
+func (s *Series) Flawless() bool { return s.OK() && len(s.Missed) == 0 && s.LostForGood == 0 }
+
 func (s *Series) String() string {
-	if s.OK() {
+	if s.Flawless() {
 		return fmt.Sprintf("PASS: every promise held in %d drills. %d written, %d recovered", s.Drills, s.Written, s.Recovered)
+	}
+	if s.OK() {
+		return fmt.Sprintf("PASS, BUT %d records were LOST FOR GOOD, and %d of %d drills MISSED a promised time. %d written, %d recovered",
+			s.LostForGood, len(s.Missed), s.Drills, s.Written, s.Recovered)
 	}
 	return fmt.Sprintf("FAIL: %d of %d drills, with the seeds %v", len(s.Failed), s.Drills, s.Failed)
 }

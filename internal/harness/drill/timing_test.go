@@ -39,6 +39,14 @@ func TestASlowCardIsTimedWithNothingSkipped(t *testing.T) {
 	}
 }
 
+func TestARouterThatComesBackWithTheServerLeavesNoPhoneUntimed(t *testing.T) {
+	t.Parallel()
+	report := pass(t, drill.Options{Scenario: small(t, "", destroyed, `{"at_s": 0, "do": "channel_down", "for_s": 60}`, replaced)})
+	if r := report.Rebuilds[0]; r.AwakePhones != 6 || r.Events == 0 {
+		t.Errorf("the rebuild was timed on %d phones and %d events:\n%v", r.AwakePhones, r.Events, report)
+	}
+}
+
 func TestAnAppInAPocketNeverWakesByItself(t *testing.T) {
 	t.Parallel()
 	for background, wakes := range map[string]bool{"true": true, "false": false} {

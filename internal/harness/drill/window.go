@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/harness/drill/chatter"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/drill/stage"
 )
@@ -14,6 +15,8 @@ type window struct {
 	airtimes []time.Duration // of each channel, when the window began
 	airShare float64         // of the busiest channel
 	airBytes int64           // all traffic up to the window's end, that of the history included
+
+	messages chatter.Table // those before it, until it has ended; then its own
 
 	pocketsBefore, pocketsAfter []stage.PocketReading
 }
@@ -28,6 +31,7 @@ func (a *agenda) measure(s *stage.Stage, end, seconds float64) *window {
 
 func (w *window) begin(s *stage.Stage) error {
 	w.from = s.Clock.T()
+	w.messages = s.Chatter.Since(nil)
 	w.pocketsBefore = s.ReadPockets()
 	for _, c := range s.Channels {
 		w.airtimes = append(w.airtimes, c.Counters().Airtime)
@@ -37,6 +41,7 @@ func (w *window) begin(s *stage.Stage) error {
 
 func (w *window) end(s *stage.Stage) error {
 	w.to = s.Clock.T()
+	w.messages = s.Chatter.Since(w.messages)
 	w.pocketsAfter = s.ReadPockets()
 	w.airBytes = s.Site.AirBytes + s.Traffic().Bytes()
 	for i, c := range s.Channels {

@@ -43,7 +43,6 @@ func TestMistakesAreNamedAndHarmNothing(t *testing.T) {
 		{"at most 4000", "refer", "--data", first.dir, "--patient", "P-1", "--out", blank, "--reason", strings.Repeat("x", 4001)},
 		{"a ward's name", "admit", "--data", first.dir, "--code", "1", "--ward", strings.Repeat("x", 65), site.path("notes")},
 		{"unknown command", "phone", "fly"},
-		{"go build ./cmd/lifeboat-fleet", "fleet", "share", "plan.json", "--machine", "0"},
 		{"lifeboat serve --data DIR --listen HOST:PORT", "serve", "--data", blank},
 		{"lifeboat kit check --kit FILE", "kit", "check", site.kit},
 		{"lifeboat revoke phone --data DIR NAME", "revoke", "--data", first.dir, "amal"},

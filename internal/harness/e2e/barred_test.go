@@ -98,5 +98,6 @@ func TestAShiftThatIsYetToBeUpgradedStillUnlocksAServerAfterARevocation(t *testi
 	site.runPhone("night")
 	second.awaitBarred(1)
 	site.opensNothing("stolen", "second")
-	check(t, site.openWithPhone("second", "night"))
+	// The server may bar as soon as it has met the phone, which is sent its new keys in the same handshake.
+	eventually(t, "the night's phone has stored those", func() bool { return site.openWithPhone("second", "night") == nil })
 }

@@ -61,7 +61,7 @@ func TestAReplacementListsEarlierServersAndRefusesARevokedOnesCheckpoint(t *test
 	second.destroy()
 	third := site.blank("third", first.address())
 	third.await("whole", 3)
-	if got := third.statusField("servers.#.new").Raw; got != "[false,true,false]" {
+	if got := third.statusField("servers.#.new").Raw; got != "[false,false,false]" {
 		t.Errorf("the servers are %s", third.statusField("servers"))
 	}
 }

@@ -66,13 +66,14 @@ func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {
 	refused(t, "another site", "receive", "--data", foreign.dir, file)
 	second.await("caught-up", 12)
 
-	if got := second.receive(file); got.Writes.New != 300 {
-		t.Errorf("the file brought %+v", got)
+	brought := second.receive(file)
+	if brought.Writes.New != 300 || brought.Writes.Known > 9 { // it may still carry the others' writes, if those had to wait for the server
+		t.Errorf("the file brought %+v", brought)
 	}
 	if st := second.await("caught-up", 312); !slices.Equal(st.Unheard, []string{"ambulance"}) {
 		t.Errorf("unheard: %v", st.Unheard)
 	}
-	if got := second.receive(file); got.Writes.Known != 300 || !strings.Contains(got.Summary[1], "nothing that this server lacks") {
+	if got := second.receive(file); got.Writes.Known != 300+brought.Writes.Known || !strings.Contains(got.Summary[1], "nothing that this server lacks") {
 		t.Errorf("the same file again brought %+v", got)
 	}
 	site.runPhone("ambulance")

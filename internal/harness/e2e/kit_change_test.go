@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,6 +33,13 @@ func (s *site) agree(code string, phones ...*phone) {
 // changeKit has some phones agree to a new kit, which the site uses from then on. It returns the path of the old one.
 func (s *site) changeKit(at *server, agreeing ...*phone) (oldKit string) {
 	s.t.Helper()
+	// A phone that has yet to follow the last change forgets, as it does so, any other code that it has been given.
+	eventually(s.t, "those phones follow the kit in force", func() bool {
+		lagging := at.statusField("kit.lagging").Array()
+		return !slices.ContainsFunc(agreeing, func(p *phone) bool {
+			return slices.ContainsFunc(lagging, func(name gjson.Result) bool { return name.Str == p.name })
+		})
+	})
 	name := filepath.Base(s.kit) + "+"
 	command, code := s.beginKitChange(at, name)
 	s.agree(code, agreeing...)

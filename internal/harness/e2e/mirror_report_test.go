@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -27,11 +28,20 @@ func TestAMirrorGivesItsLeadersStandingEvenAfterTheSiteHasGone(t *testing.T) {
 	phones[3].kill()
 	first.stop()
 	first = site.serve("first", first.address())
+	// The site may state one moment a millisecond earlier than it did before, since it reads two clocks and takes the earlier.
+	var asOf time.Time // the latest that it has stated
+	standingHere := func() gjson.Result {
+		here := first.reportsStanding()
+		if stated := here.Get("as_of").Time(); stated.After(asOf) {
+			asOf = stated
+		}
+		return here
+	}
 	awaitSame := func(state, naming string) {
 		first.await(state, 4)
 		eventually(t, "the mirror names the lost phone as the site does", func() bool {
 			const fields = "[state,missing,unheard,except]|@ugly"
-			there, here := mirror.reportsStanding(), first.reportsStanding()
+			there, here := mirror.reportsStanding(), standingHere()
 			return there.Get(fields).Raw == here.Get(fields).Raw && strings.Contains(there.Get(naming).Raw, "lost") &&
 				!there.Get("as_of").Time().After(here.Get("as_of").Time())
 		})
@@ -49,7 +59,7 @@ func TestAMirrorGivesItsLeadersStandingEvenAfterTheSiteHasGone(t *testing.T) {
 		t.Error("the mirror keeps nothing for its next report")
 	}
 
-	asOf := first.reportsStanding().Get("as_of").Time()
+	standingHere()
 	first.destroy()
 	mirror.stop()
 	mirror = site.blank("mirror", anyPort, "--peer", first.url, "--mirror")

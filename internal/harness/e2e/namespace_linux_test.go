@@ -14,7 +14,7 @@ func privateNetwork(t *testing.T) (ip func(commands ...string), inside bool) {
 		if out, err := exec.Command("unshare", "-rn", "ip", "link", "add", "lan0", "type", "veth", "peer", "wifi0").CombinedOutput(); err != nil {
 			t.Skipf("cannot make a private network: %v: %s", err, out)
 		}
-		again := exec.Command("unshare", "-rn", os.Args[0], "-test.run=^"+t.Name()+"$")
+		again := exec.Command("unshare", "-rn", os.Args[0], "-test.run=^"+t.Name()+"$", "-program", binary)
 		again.Env = append(os.Environ(), "LIFEBOAT_TEST_NAMESPACE=1")
 		if out, err := again.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)

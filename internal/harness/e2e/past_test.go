@@ -17,10 +17,14 @@ const (
 
 // begin goes before the site is made.
 func (p past) begin(t *testing.T) {
-	if p != upgraded {
-		return
+	if p == upgraded {
+		useRelease(t, "0.7.0")
 	}
-	old, err := filepath.Abs("../../../bin/lifeboat-0.7.0")
+}
+
+// useRelease has a test start an earlier release's program, until its entry in otherPrograms is deleted.
+func useRelease(t *testing.T, version string) {
+	old, err := filepath.Abs("../../../bin/lifeboat-" + version)
 	check(t, err)
 	if _, err := os.Stat(old); err != nil && os.Getenv("CI") == "" {
 		t.Skip("it needs the release that scripts/other-releases builds")

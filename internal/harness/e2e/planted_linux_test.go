@@ -52,7 +52,7 @@ func TestNoCommandLeavesASecretInAFile(t *testing.T) {
 	var ran []string
 	play := func(commands []string) {
 		for _, command := range commands {
-			args := strings.Fields(words.Replace(command))
+			args := strings.Fields(words.Replace(strings.Replace(command, "NOW", time.Now().Format(time.RFC3339), 1)))
 			began, p := time.Now(), begin(args...)
 			if err := p.cmd.Wait(); err != nil {
 				t.Errorf("%s: %v", command, err)
@@ -99,6 +99,7 @@ var onARunningServer = []string{
 	"review list --data first", "carers list --data first", "token --data first --name lab", "setting zone --data first UTC",
 	"invite --data first --name " + secretCarer + "-2", "ward --data first " + secretCarer + " B", "role --data first eli holder",
 	"kit check --kit KIT --data first --copy stick", "unlock --data first --kit KIT", "revoke phone --data first dara",
+	"evacuate --data first --out pack.zip", "site-lost --data first --kit KIT --yes --go-on --at NOW --survivors bea,chen,eli," + secretCarer,
 }
 
 var onAStoppedServer = []string{

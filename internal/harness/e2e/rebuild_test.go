@@ -101,6 +101,33 @@ func TestAbsentPhoneIsNamedUntilItIsWrittenOffOrReturns(t *testing.T) {
 	hasEachOnce(t, replacement.export(), phones...)
 }
 
+func TestEveryUnheardPhoneIsWrittenOffInOneAct(t *testing.T) {
+	t.Parallel()
+	site, old := newSite(t)
+	phones := site.enrol(old, "amal", "bea", "chen", "dara")
+	lost := site.enrol(old, "lost-1", "lost-2", "lost-3")
+	stopAll(lost)
+	write("safe", 2, phones...)
+	old.destroy()
+	replacement := site.blank("replacement", old.address())
+	replacement.await("caught-up", 8)
+	for _, flags := range [][]string{{"--silent-for", "48h"}, {"--dry-run"}} {
+		run(t, append([]string{"write-off", "unheard", "--data", replacement.dir}, flags...)...)
+		if unheard := replacement.status().Unheard; len(unheard) != 3 {
+			t.Fatalf("after %q, these are unheard: %q", flags, unheard)
+		}
+	}
+	if text := run(t, "write-off", "unheard", "--data", replacement.dir); strings.Count(text, "lost-") != 3 || strings.Contains(text, "amal") {
+		t.Errorf("it listed:\n%s", text)
+	}
+	replacement.await("whole", 8)
+	if text := run(t, "status", "--data", replacement.dir); !strings.Contains(text, "3 phones which were given up unheard") {
+		t.Errorf("the status gives no caution:\n%s", text)
+	}
+	run(t, "write-off", "phone", "--data", replacement.dir, "lost-1", "lost-2", "lost-3", "--undo")
+	replacement.await("caught-up", 8)
+}
+
 func TestReplacementAtANewAddress(t *testing.T) {
 	t.Parallel()
 	site, old := newSite(t)

@@ -66,7 +66,7 @@ func boot(t *testing.T, dir string) engine.Status {
 	return p.Status()
 }
 
-// TestKeepThisRelease makes two terms, with whole pages and part of one, and a write that no server has seen.
+// TestKeepThisRelease makes two terms, with whole pages and part of one, a saved picture, and one that no server has seen.
 func TestKeepThisRelease(t *testing.T) {
 	if *release == "" {
 		t.Skip("it runs once for each release, with -release VERSION")
@@ -84,16 +84,19 @@ func TestKeepThisRelease(t *testing.T) {
 			`"body":{"text":"أمينة slept %d hours","temp":%.1f,"trace":"%x"}}`, i%7, []string{"note", "allergy"}[i%2], i%4, i%9, 36+float64(i%30)/10,
 			sha256.Sum256([]byte{byte(i)})))
 	}
+	const pictureBytes = 9_000 // just enough to travel apart from its record
+	phones[0].input(pictureLine("saved", pictureBytes))
 	awaitAll("safe", phones...)
 	phones[0].stop()
 	amal := live.runPhone("amal", "--sync", "1s")
 	eventually(t, "amal has copied everything", func() bool {
 		history, _, _ := try("phone", "export", live.path("amal"))
-		return strings.Count(history, "\n") == 165
+		return strings.Count(history, "\n") == 166 && strings.Contains(history, pictureBody("saved", pictureBytes))
 	})
 	time.Sleep(3 * time.Second) // for further syncs, which bring the shares and the directory
 	again.stop()
-	write("local", 1, amal)
+	amal.input(pictureLine("unsent", pictureBytes))
+	awaitAll("local", amal)
 	amal.stop()
 
 	check(t, os.Remove(filepath.Join(first.dir, "control")))

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -134,6 +135,8 @@ func TestAStickWithADamagedRosterIsNeverWhole(t *testing.T) {
 	t.Parallel()
 	site, first := newSite(t)
 	phones := site.enrol(first, "amal", "bea", "chen")
+	number, err := strconv.ParseUint(strings.Split(first.statusField("term").Str, ".")[0], 10, 32)
+	check(t, err)
 	first.stop()
 	check(t, os.Mkdir(site.path("stick"), 0o700))
 	first = site.serve("first", first.address(), "--copy", site.path("stick"))
@@ -151,8 +154,8 @@ func TestAStickWithADamagedRosterIsNeverWhole(t *testing.T) {
 	for _, path := range segments {
 		data, err := os.ReadFile(path)
 		check(t, err)
-		// The key of the first piece of term 1 is "t", the term, and the two ends of the piece.
-		if at := bytes.Index(data, []byte("\x11t\x00\x00\x00\x01")); at >= 0 && spoiled == 0 {
+		// The key of the first piece of a term is "t", the term, and the two ends of the piece.
+		if at := bytes.Index(data, []byte{0x11, 't', byte(number >> 24), byte(number >> 16), byte(number >> 8), byte(number)}); at >= 0 && spoiled == 0 {
 			data[at+30] ^= 1
 			check(t, os.WriteFile(path, data, 0o600))
 			spoiled++

@@ -52,7 +52,7 @@ func TestAStickAloneBringsBackWhatWasHeldForReview(t *testing.T) {
 				p.kill()
 			}
 			second := site.blank("second", anyPort, "--copy", site.path("stick"))
-			second.awaitStick("current", 15)
+			second.awaitStick("current", 17) // with their wrappers
 			awaitHeld(second)
 		})
 	}
@@ -71,14 +71,14 @@ func TestRecordsThatAStickBringsToReviewHaveStillSeenEachOther(t *testing.T) {
 
 	second := site.blank("second", first.address(), "--copy", site.path("stick"))
 	second.await("whole", 15)
-	second.awaitStick("current", 15)
+	second.awaitStick("current", 17) // with their wrappers
 	run(t, "review", "accept", "--data", second.dir, ids[0], ids[1])
 	second.await("whole", 17)
 	accepted := decodeLines[struct {
-		Former []string `json:"former_positions"`
-		Seen   struct{ All [][2]string }
-	}](t, second.export())[15:]
-	if earlier := "1.c66939bd:1"; !slices.Equal(accepted[0].Former, []string{earlier}) ||
+		Position string
+		Seen     struct{ All [][2]string }
+	}](t, second.export())[:2]
+	if earlier := "1.c66939bd:1"; accepted[0].Position != earlier ||
 		!slices.Equal(accepted[1].Seen.All, [][2]string{{earlier, earlier}}) {
 		t.Errorf("they were accepted as %+v", accepted)
 	}

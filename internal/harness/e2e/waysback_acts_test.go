@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	engine "lifeboat/internal/core/phone"
+	"lifeboat/internal/storage/folder"
 )
 
 // acts are the steps of each thing that an operator may do to a scene.
@@ -72,7 +75,7 @@ func (s *scene) revokeStolen() { s.operate("revoke", "server", "--kit", s.kit, s
 
 func (s *scene) nightReturns() {
 	s.switchOnPhones(nightPhones...)
-	if !s.isCut() {
+	if s.nightWasCut = s.isCut(); !s.nightWasCut {
 		eventually(s.t, "the server has the night's records", func() bool {
 			text := s.server.everything()
 			return strings.Contains(text, savedAtNight) && strings.Contains(text, copiedOnly)
@@ -148,6 +151,29 @@ func (s *scene) closeMission() {
 		s.t.Fatal(answer)
 	}
 	if !s.isCut() {
-		s.phones["bea"].awaitLog("has erased itself")
+		eventually(s.t, "bea has erased itself, unless it must keep a write for review", func() bool {
+			return strings.Contains(s.phones["bea"].stderr.String(), "has erased itself") || s.carriesAHeldWrite("bea")
+		})
 	}
+}
+
+// carriesAHeldWrite is true of a phone to which the reader copied its writes, as it does if it is slow to reach the server.
+// No archive has those, so that phone rightly does not erase itself.
+func (s *scene) carriesAHeldWrite(name string) bool {
+	st, err := folder.ReadStore(s.path(name), nil)
+	if err != nil {
+		return false // the phone is running
+	}
+	defer st.Close()
+	phone, err := engine.Open(st, engine.Config{})
+	if err != nil {
+		return false // it is erasing itself
+	}
+	held := s.heldIDs()
+	for id := range phone.Carried().IDs().All() {
+		if slices.Contains(held, id.String()) {
+			return true
+		}
+	}
+	return false
 }

@@ -50,18 +50,20 @@ func (s *scene) fillVolume() {
 }
 
 // loseFirstPage stands for the loss of the other phones of a large site, which had that page.
+// A server that has paused has several terms, each with a first page, so it goes by the allergy's.
 func (s *scene) loseFirstPage() {
+	page := positionOf(s.t, s.phones["amal"].told("safe")[2].Position).Page()
 	for _, name := range everyPhone {
 		st, err := folder.OpenPhone(s.path(name), diskstore.Options{})
 		check(s.t, err)
 		runs, shares := runstore.Open(st), share.Open(st)
 		for _, it := range slices.Clone(runs.Items()) {
-			if it.Span.From <= shortPage {
+			if it.Span.Page() == page {
 				runs.Remove(it)
 			}
 		}
 		for _, it := range slices.Clone(shares.Items()) {
-			if it.Block.Span.From <= shortPage {
+			if it.Block.Span.Page() == page {
 				shares.Remove(it.Block)
 			}
 		}

@@ -10,11 +10,16 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/model/event"
 )
 
 var (
-	allWays  = flag.Bool("ways.all", false, "cross every act and cut with every way back, and not only a drawn part")
-	waysSeed = flag.Uint64("ways.seed", 1, "the `seed` that draws that part, and the moments of the cuts")
+	allWays     = flag.Bool("ways.all", false, "cross every act and cut with every way back, and not only a drawn part")
+	waysSeed    = flag.Uint64("ways.seed", 1, "the `seed` that draws that part, and the moments of the cuts")
+	waysPicture = flag.Int("ways.picture", 40_000, "the `bytes` in the body of each of the scene's pictures")
 )
 
 // No act makes unrecoverable what was recoverable just before it. Each act is made on the same scene, and is finished or cut at
@@ -63,14 +68,18 @@ func crossWithWays(t *testing.T, acts map[string][]func(*scene), gap bool) {
 	}
 }
 
-// The scene's records are allergies to these.
+// The scene's records are allergies to these. Unless it has a gap, each is written with a picture.
 const (
 	savedByAll   = "saved-by-all"
 	savedAtNight = "saved-at-night"  // only the night's phones have it
 	copiedOnly   = "copied-at-night" // they carry it for a phone that was enrolled that night, and is destroyed
 	underReview  = "held-for-review" // its phone was made a reader's before it had sent it
 	imported     = "imported"
+	savedByDay   = "saved-by-day" // the second server stamped it before it had heard of the night's
 )
+
+// inOrder is those that any history must list in this order.
+var inOrder = []string{inSnapshots, savedByAll, savedAtNight, savedByDay}
 
 var (
 	dayPhones    = []string{"amal", "bea", "chen", "dara"}
@@ -86,12 +95,17 @@ type scene struct {
 	stolenKey string
 	gap       bool
 	phones    map[string]*phone
-	cutAfter  time.Duration // how long the step that is cut may run; zero for the others
+	positions map[string]string // of the records that were saved
+	cutAfter  time.Duration     // how long the step that is cut may run; zero for the others
+
+	// A cut can come when the night's phones have passed a write to other phones, and its stamp to nobody.
+	nightWasCut bool
 
 	// What the acts leave:
 	added    []string // records that are safe on the day's phones
 	archived string
-	standby  string // its folder; empty from a change of kit until it has been prepared again
+	back     *server // that a way back has started, if any
+	standby  string  // its folder; empty from a change of kit until it has been prepared again
 	newKit   *process
 	kitCode  string
 }
@@ -103,6 +117,7 @@ func newScene(t *testing.T, gap bool) *scene {
 		first.process = site.serve("first", first.address(), "--rig", shortPageRig).process
 	}
 	s := &scene{site: site, server: first, gap: gap, stolenKey: first.ownKey(), standby: "standby", phones: map[string]*phone{}}
+	s.positions = map[string]string{}
 	for _, name := range everyPhone {
 		s.join(name)
 	}
@@ -110,7 +125,7 @@ func newScene(t *testing.T, gap bool) *scene {
 	if gap {
 		s.fillVolume()
 	}
-	s.record("amal", savedByAll, "safe")
+	s.recordWithPicture("amal", savedByAll, "safe")
 	for _, name := range everyPhone {
 		eventually(t, name+" has the first record", func() bool { return strings.Contains(s.rescue(name), savedByAll) })
 	}
@@ -118,27 +133,33 @@ func newScene(t *testing.T, gap bool) *scene {
 	s.switchOff(append(awake, "reader")...)
 
 	s.join("locum")
-	s.record("nia", savedAtNight, "safe")
+	s.recordWithPicture("nia", savedAtNight, "safe")
 	first.awaitHubs(len(nightPhones) + 1)
 	for _, name := range nightPhones {
 		eventually(t, name+" has the night's record", func() bool { return strings.Contains(s.rescue(name), savedAtNight) })
 	}
 	first.destroy()
-	s.record("locum", copiedOnly, "copied")
+	s.recordWithPicture("locum", copiedOnly, "copied")
 	s.destroyPhone(s.phones["locum"])
 	s.switchOff(nightPhones...)
 	s.writeAlone("reader", allergyTo(underReview))
+	held := int64(1)
 	if gap {
 		s.loseFirstPage()
+	} else {
+		s.writeAlone("reader", pictureLine(pictureOf(underReview), *waysPicture))
+		held++
 	}
 
 	check(t, os.Mkdir(s.path("stick"), 0o700))
 	s.server = s.blank("second", first.address(), "--copy", s.path("stick"))
 	s.switchOnPhones(awake...)
 	s.awaitRebuild()
+	s.record("bea", savedByDay, "safe")
+	s.added = []string{savedByDay}
 	s.operate("role", "reader", "reader")
 	s.switchOnPhones("reader")
-	eventually(t, "a write is held", func() bool { return s.server.statusField("for_review").Int() == 1 })
+	eventually(t, "a write is held", func() bool { return s.server.statusField("for_review").Int() == held })
 	s.server.awaitNothingPending()
 	s.server.awaitStickAsOfNow()
 	return s
@@ -179,6 +200,24 @@ func (s *scene) switchOff(names ...string) {
 func (s *scene) record(name, substance, state string) {
 	s.phones[name].input(allergyTo(substance))
 	awaitAll(state, s.phones[name])
+	if state == "safe" {
+		told := s.phones[name].told(state)
+		s.positions[substance] = told[slices.Max(slices.Collect(maps.Keys(told)))].Position
+	}
+}
+
+func pictureOf(substance string) string { return "picture-of-" + substance }
+
+func (s *scene) recordWithPicture(name, substance, state string) {
+	if !s.gap {
+		s.phones[name].input(pictureLine(pictureOf(substance), *waysPicture))
+	}
+	s.record(name, substance, state)
+	if !s.gap && substance == savedByAll {
+		eventually(s.t, "every phone has a share of the picture", func() bool {
+			return s.server.statusField("if_server_died.pictures_can_lose").Int() >= int64(len(everyPhone)-2)
+		})
+	}
 }
 
 func (s *scene) powerCut() {
@@ -203,7 +242,13 @@ func (s *scene) copyFor(t *testing.T) *scene {
 // comeBack checks that a way gives its records, in the history or for review. After a closing, the archive counts too.
 func (s *scene) comeBack(way wayBack) {
 	read := way.take(s)
+	var text string
 	lacked := slices.Clone(way.gives)
+	for _, substance := range way.gives {
+		if !s.gap && !slices.Contains(way.lacksPictures, substance) {
+			lacked = append(lacked, pictureOf(substance))
+		}
+	}
 	if way.hasAllTheDays {
 		lacked = append(lacked, s.added...)
 	}
@@ -216,8 +261,74 @@ func (s *scene) comeBack(way wayBack) {
 		}
 	}()
 	eventually(s.t, "every record is back", func() bool {
-		text := s.archived + read()
-		lacked = slices.DeleteFunc(lacked, func(substance string) bool { return strings.Contains(text, `"`+substance+`"`) })
+		text = read()
+		lacked = slices.DeleteFunc(lacked, func(substance string) bool { return strings.Contains(s.archived+text, `"`+substance+`"`) })
 		return len(lacked) == 0
 	})
+	s.checkOrder(way, text)
+	if s.back != nil {
+		s.checkWhatIsMissing(way)
+	}
+}
+
+// awaitFirstStamp gives the history once the night's record is back at its first place. A server that gets that write before
+// its stamp can only stamp it afresh, and must move it back when a phone with the stamp comes.
+func (s *scene) awaitFirstStamp(way wayBack) (text string) {
+	if s.back == nil {
+		s.back = s.serve("second", s.server.address())
+	}
+	if !slices.Contains(way.gives, savedAtNight) {
+		s.switchOnPhones(nightPhones...)
+	}
+	read := s.readerOf(s.back)
+	eventually(s.t, "the night's record is back at its first place", func() bool {
+		text = read()
+		return nightsPosition(text) == s.positions[savedAtNight]
+	})
+	return text
+}
+
+func nightsPosition(text string) string {
+	return gjson.Get(text, fmt.Sprintf(`..#(body.substance==%q)#.position|0`, savedAtNight)).Str
+}
+
+// checkOrder also requires each saved record to have the position that its phone was told of.
+func (s *scene) checkOrder(way wayBack, text string) {
+	if at := nightsPosition(text); s.nightWasCut && at != "" && positionOf(s.t, at).Term > positionOf(s.t, s.positions[savedAtNight]).Term {
+		text = s.awaitFirstStamp(way)
+	}
+	var listed []string
+	for line := range strings.Lines(text) {
+		substance, at := gjson.Get(line, "body.substance").Str, gjson.Get(line, "position").Str
+		if want, saved := s.positions[substance]; saved && at != "" && at != want {
+			s.t.Errorf("%s has moved from %s to %s", substance, want, at)
+		}
+		if at != "" && slices.Contains(inOrder, substance) {
+			listed = append(listed, substance)
+		}
+	}
+	if !slices.IsSortedFunc(listed, func(a, b string) int { return slices.Index(inOrder, a) - slices.Index(inOrder, b) }) {
+		s.t.Errorf("the order is %q", listed)
+	}
+}
+
+func positionOf(t *testing.T, text string) (at event.Position) {
+	check(t, at.UnmarshalText([]byte(text)))
+	return at
+}
+
+// checkWhatIsMissing accepts all that is held. The server must then own up to a lost page, and to no gap if it has had everything.
+func (s *scene) checkWhatIsMissing(way wayBack) {
+	closed := s.archived != "" // the phones were told to erase what the archive has
+	eventually(s.t, "the history has every record, and says what it lacks", func() bool {
+		held, _, _ := try("review", "list", "--data", s.back.dir)
+		if ids := gjson.Get(held, "..#.id").Array(); len(ids) > 0 && !closed {
+			_, _, _ = try("review", "accept", "--data", s.back.dir, ids[0].Str) // it is refused until a term is open
+			return false
+		}
+		except := s.back.statusField("except").Raw
+		lacks := s.back.status().Missing > 0 || strings.Contains(except, "former site that are not here")
+		return closed || s.gap && lacks || !s.gap && (!lacks || !way.hasAllTheDays || s.cutAfter > 0)
+	})
+	s.checkOrder(way, s.back.everything())
 }

@@ -13,8 +13,9 @@ import (
 type wayBack struct {
 	take          func(*scene) (read func() string)
 	gives         []string
-	hasAllTheDays bool // it has every phone that was awake, and so gives whatever was safe
-	hasNoPhone    bool // and so no snapshot
+	lacksPictures []string // of those records; its phones are too few to have them
+	hasAllTheDays bool     // it has every phone that was awake, and so gives whatever was safe
+	hasNoPhone    bool     // and so no snapshot
 }
 
 var everyRecord = []string{savedByAll, savedAtNight, copiedOnly, underReview}
@@ -23,14 +24,16 @@ var waysBack = map[string]wayBack{
 	"all phones": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
 		return s.readerOf(s.rebuildFrom(everyPhone...))
 	}},
-	"two phones and a write-off": {gives: []string{savedByAll, savedAtNight}, take: func(s *scene) func() string {
-		return s.rebuildFrom("bea", "noor").everythingAfterAWriteOff
+	"two phones and a write-off": {gives: []string{savedByAll, savedAtNight}, lacksPictures: []string{savedAtNight}, take: func(s *scene) func() string {
+		s.back = s.rebuildFrom("bea", "noor")
+		return s.back.everythingAfterAWriteOff
 	}},
 	"holders alone": {gives: []string{savedByAll}, take: func(s *scene) func() string {
 		return s.readerOf(s.rebuildFrom(holderPhones...))
 	}},
 	"the stick": {gives: []string{savedByAll, underReview}, hasNoPhone: true, take: func(s *scene) func() string {
-		return s.blank("third", s.server.address(), "--copy", s.path("stick")).everything
+		s.back = s.blank("third", s.server.address(), "--copy", s.path("stick"))
+		return s.back.everything
 	}},
 	"a standby": {gives: everyRecord, hasAllTheDays: true, take: func(s *scene) func() string {
 		if s.standby == "" {
@@ -54,7 +57,8 @@ var waysBack = map[string]wayBack{
 		for _, name := range s.unerased(everyPhone) {
 			args = append(args, s.path(name))
 		}
-		return s.importedAnew(run(s.t, args...)).everything
+		s.back = s.importedAnew(run(s.t, args...))
+		return s.back.everything
 	}},
 	"an archive": {gives: []string{savedByAll}, hasAllTheDays: true, hasNoPhone: true, take: func(s *scene) func() string {
 		archive := run(s.t, "export", "--partial", "--format", "archive", "--data", s.path("second"), "--kit", s.kit)
@@ -104,7 +108,7 @@ func (s *server) everythingAfterAWriteOff() string {
 }
 
 func (s *scene) readerOf(at *server) func() string {
-	if s.gap {
+	if s.back = at; s.gap {
 		return at.everythingAfterAWriteOff
 	}
 	return at.everything

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/clients"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
@@ -52,6 +52,9 @@ func (w *World) rebuildAgain() error {
 			return err
 		}
 		got, err := w.chief().answer()
+		// A server that has heard only some phones may hold a record for review that others have in the history. Its wrapper
+		// is a new entry. Every wrapper that the first server had must still be there.
+		got.History = slices.DeleteFunc(got.History, func(e event.Entry) bool { return e.IsWrapper() && !want.Positions.Has(e.Position) })
 		return errors.Join(err, check.Same(want, got))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
@@ -45,7 +46,7 @@ func (d *disk) accountCarried() {
 			d.world.reach(CarriedLocked)
 			s = must(s.Unlock(d.world.everyHandoverKey()...))
 		}
-		d.truth.Carry(key, must(s.Unpack()).Events)
+		d.truth.Carry(key, must(s.Unpack()).Events, stretchstore.IsSpreadKey(key))
 	}
 	d.truth.CarriesOnly(present)
 }
@@ -95,7 +96,8 @@ func wardsOf(known *roster.Roster) (wards check.Wards) {
 }
 
 // holdersReleased checks a site at rest. A holder may keep only what waits for review, and the server must have that.
-func (w *World) holdersReleased() error {
+// It looks at first copies, or at spread ones, which stay until a sync.
+func (w *World) holdersReleased(spread bool) error {
 	chief, err := w.operate()
 	if err != nil || w.noCustody && w.choosy { // nothing makes such phones keep a copy, so a write may never be safe
 		return err
@@ -109,6 +111,9 @@ func (w *World) holdersReleased() error {
 	}
 	for _, d := range w.members(chief) {
 		for _, it := range d.app.engine.Carried().Items() {
+			if it.Spread != spread {
+				continue
+			}
 			if !reviewed.Overlaps(it.IDs) {
 				return fmt.Errorf("%w: %s still carries %v", check.ErrWaited, d.name, it.IDs)
 			}

@@ -29,6 +29,8 @@ const (
 	MissionClosed   Case = "the mission was closed"
 	ErasedAtClose   Case = "a phone erased itself at the close"
 
+	DayEnded Case = "a server went on in a new term to close a day's page"
+
 	WriteCopied    Case = "a write was copied with no server"
 	CopiesDemanded Case = "every write had to be copied with no server"
 	CameFromHolder Case = "a server had a write from its holder"
@@ -52,6 +54,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	KitChanged, ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
+	DayEnded,
 	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, SleptInPocket, Converted, AuthorSpared, WriteSeen, WriteNamed, HeardChecked, ViewsDemanded,
 }
 

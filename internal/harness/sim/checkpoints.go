@@ -22,6 +22,7 @@ func (l *leader) checkCheckpoints(snapshot *server.Snapshot) error {
 	}
 	standing := snapshot.Standing()
 	lacked := snapshot.Lacks(earlier.Covers)
+	lacked = lacked.Minus(l.world.record.PicturesIn(lacked).Intersect(known(snapshot))) // a fingerprint needs only their records
 	excepted := slices.ContainsFunc(standing.Except, func(line string) bool { return strings.Contains(line, earlier.Code()) })
 	if verdict == checkpoint.Matches {
 		l.world.reach(CheckpointMatched)

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
@@ -107,7 +107,7 @@ func (l *leader) checkStanding() error {
 	}
 	l.checked = key
 	opened := l.world.anyEntity()
-	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened), l.checkAbsences(snapshot)); err != nil {
+	if err := cmp.Or(l.checkChart(opened), l.checkEarly(opened), l.checkAbsences(snapshot), l.checkPictures(snapshot, standing)); err != nil {
 		return err
 	}
 	history, err := historyOf(snapshot)
@@ -117,6 +117,11 @@ func (l *leader) checkStanding() error {
 	err = cmp.Or(l.checkAuthors(history), l.world.record.InOrder(history, l.doubt(standing)))
 	if err != nil || standing.State != server.Whole && standing.State != server.CaughtUp || standing.Missing > 0 {
 		return err
+	}
+	if standing.Pictures.Missing > 0 {
+		if history, err = withHoles(snapshot, history); err != nil {
+			return unlessStale(err)
+		}
 	}
 	if err := cmp.Or(l.world.record.Includes(history, claim), l.checkCurrent(standing, history)); err != nil {
 		return fmt.Errorf("%w: %s says %s: %w", check.ErrHidden, l.machine.name, standing.State, err)
@@ -142,7 +147,7 @@ func (l *leader) checkAuthors(history []event.Entry) error {
 // A write that is safe on another server has taken three phones from this one, which must have missed them by now.
 func (l *leader) checkCurrent(standing server.Standing, history []event.Entry) error {
 	w := l.world
-	if standing.State != server.Whole || standing.Stale || len(standing.Except) > 0 || w.harmed || w.onWord {
+	if standing.State != server.Whole || standing.Stale || standing.ExceptsRecords() || w.harmed || w.onWord {
 		return nil
 	}
 	return w.record.HasWhatWasSafe(history, w.now-staleAfter-asOfGrace)
@@ -165,7 +170,7 @@ func (l *leader) checkChart(patient event.Entity) error {
 			return err
 		}
 		if state != server.Rebuilding {
-			record.Fail(check.Marked(chart.Entries, chart.Standing.Missing-chart.Absent, state == server.Gaps || len(chart.Standing.Except) > 0))
+			record.Fail(check.Marked(chart.Entries, chart.Standing.Missing-chart.Absent, state == server.Gaps || chart.Standing.ExceptsRecords()))
 		}
 		vouched = vouched && state != server.Rebuilding && !chart.MayLack
 		entries = append(entries, chart.Entries...)
@@ -223,8 +228,11 @@ func unlessStale(err error) error {
 	return err
 }
 
+// historyOf has the wrappers too, which are held to the same promises as any entry.
 func historyOf(snapshot *server.Snapshot) (history []event.Entry, err error) {
-	err = snapshot.History(func(e *event.Entry) error {
+	view := *snapshot.View
+	view.WithWrappers = true
+	err = view.History(func(e *event.Entry) error {
 		history = append(history, *e)
 		return nil
 	})

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/sim/check"
@@ -112,7 +112,9 @@ func (c *client) act() {
 	c.refused = c.refused || errors.Is(out.Hangup, phone.ErrRefused)
 	for _, chart := range out.Charts {
 		c.disk.truth.Shown(chart.Entries)
+		chart.Entries = c.world.record.Uncaptioned(chart.Entries)
 		c.world.record.Fail(c.world.record.InOrder(chart.Entries, doubtOf(chart)))
+		c.world.record.Fail(c.checkEarlyAnswer(chart))
 	}
 	var wards check.Wards
 	if len(out.Notices) > 0 {

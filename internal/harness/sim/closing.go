@@ -150,7 +150,7 @@ func (w *World) awaitErasures() error {
 		if len(left) == 0 {
 			return nil
 		}
-		if chief.committed().Status().State == server.Gaps {
+		if hasGaps(chief.committed().Status()) {
 			w.writeOffGaps(line{})
 		}
 		if len(chief.core.ForReview()) > 0 {
@@ -160,6 +160,7 @@ func (w *World) awaitErasures() error {
 			w.saveArchive(line{})
 			w.closeMission(line{})
 		}
+		chief.core.NoteScrapsSaved(chief.core.Scraps())
 		return fmt.Errorf("%w: the mission is closed, and %s does not erase itself", check.ErrWaited, left[0].name)
 	})
 }

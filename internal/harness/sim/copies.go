@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 )
@@ -42,7 +43,8 @@ func (w *World) allCopied() error {
 				}
 			}
 			if able := slices.DeleteFunc(slices.Clone(sound), func(d *device) bool { return !d.couldHold(e) }); w.hasHub(sound) && author.sufficeWith(able) {
-				return fmt.Errorf("%w: %s reaches a hub and phones with room, and its write %s is not copied", check.ErrWaited, author.name, e.ID)
+				return fmt.Errorf("%w: %s reaches a hub and phones with room, and its write %s is not copied; holders that have it locked: %d",
+					check.ErrWaited, author.name, e.ID, lockedOn(sound, e.ID))
 			}
 		}
 	}
@@ -56,7 +58,7 @@ func (d *device) couldHold(e event.Event) bool {
 	const signedBytes = 1 << 10
 	engine := d.app.engine
 	room := engine.Carried().RoomFor(e.ID.Phone, engine.Mesh().LimitFor([]event.Event{e}))
-	return engine.Carried().IDs().Has(e.ID) && !d.world.copied[e.ID.Phone] || room > int64(len(e.Append(nil))+signedBytes)
+	return engine.Carried().FirstIDs().Has(e.ID) && !d.world.copied[e.ID.Phone] || room > int64(len(e.Append(nil))+signedBytes)
 }
 
 // shutOut reports whether some phone may rightly refuse to deal with this one.
@@ -90,4 +92,13 @@ func (d *device) sufficeWith(holders []*device) bool {
 		}
 	}
 	return wardsOf(d.app.engine.Roster()).Suffice(ids)
+}
+
+func lockedOn(phones []*device, id event.ID) (holders int) {
+	for _, d := range phones {
+		if slices.ContainsFunc(d.app.engine.Carried().Items(), func(it stretchstore.Item) bool { return it.Locked && it.IDs.Has(id) }) {
+			holders++
+		}
+	}
+	return holders
 }

@@ -20,7 +20,8 @@
 // servers after.
 //
 // A third of the seeds then go on, with faults that harm no disk. Apps follow the list of charts, and each list must count
-// exactly what its server says it held. Most of those close the mission among the faults: no phone may erase what the archive
+// exactly what its server says it held. An early list must have each chart in use unless it says that it is partial, and a
+// chart that it calls ready must have all that care needs. Most of those close the mission among the faults: no phone may erase what the archive
 // lacks, and in the end every phone must erase itself. If shares wait for a lost server that closed the mission, the operator
 // revokes it and closes again.
 //
@@ -40,27 +41,32 @@
 // These are the steps, with their options:
 //
 //   - `site`: `seed`, `phones`, `wards`, `patients`, `spellings=2`, `page`, `part` (the bytes at which a page is sealed in
-//     parts), `custody=off`, `edges=yes`, `sync`; the longest `latency`, `fsync` and job (`work`).
+//     parts), `custody=off`, `edges=yes`, `pictures` (one write in so many is one), `sync`, `day` (after which a
+//     page closes); the longest `latency`, `fsync` and job (`work`).
 //   - `wait 2s`.
 //   - `faults_end`: Ends every fault, and waits for every outbox to be stamped.
 //   - `expect SERVER`: `state`, `events`, `positions`, `missing`, `unnamed`, `unheard`, `except`, `review`, `term`, `lines`,
-//     `listed`, `spare`, `phones_needed`, `waiting_for_phones`, `coded`, `hubs`, `from_holders`; `within`.
-//   - `expect PHONES`: `local`, `stamped`, `copied`, `carried`, `locked`, `seen` (colleagues' writes shown), `silent` (other
-//     phones unheard), `converted`; `within`.
+//     `listed`, `spare`, `phones_needed`, `waiting_for_phones`, `coded`, `hubs`, `from_holders`, `admitted` (void positions that are back); `within`.
+//   - `expect PHONES`: `local`, `stamped`, `copied`, `carried`, `locked`, `spread`, `locked_spread`, `seen` (colleagues' writes shown), `silent` (other
+//     phones unheard), `converted`, `readable` (entries held whole); `within`.
 //   - `write PHONES`: `n`, `bytes`, `patient`.
+//   - `take_pictures PHONES`; `pictures_settle`: `n` and `bytes`, on the first. The last demands that, within four syncs,
+//     any fifth of the phones would return every safe picture.
 //   - `double_tap`, `sync`, `chart_reads` `PHONES`; `outside_write`.
-//   - `retention PHONES`: `budget` in bytes, `scope`, `max_age`, `keep_all=yes`.
+//   - `retention PHONES`: `budget` in bytes, `scope`, `max_age`, `keep_all=yes`. Such phones leave as few copies as they can, unless `strict=no`.
 //   - `server_starts SERVER`: `disk` (`blank`, `own`, `image:NAME`), `clock_offset`.
 //   - `server_dies SERVER`: `disk` (`destroyed`, `unsynced_lost`), `after_messages`.
 //   - `server_backup SERVER`, `phone_backup PHONES`: `image`.
 //   - `server_disk_full SERVER`, `channel_down`: `for`.
-//   - `steady_writes PHONES`: `for`, `every`, `bytes`, `safe_within`: a deadline that holds during faults too.
+//   - `steady_writes PHONES`: `for`, `every`, `bytes`, `safe_within`: a deadline that holds during faults too. With
+//     `mirrored=SERVER`, that spare must have each write as soon.
+//   - `server_roams SERVER`: `kbit` a second, on its link to the server that it follows.
 //   - `server_paused SERVER`, `phone_paused PHONES`: `for`.
 //   - `phone_pocketed PHONES`: `for`. They run the quiet mode with their screens off. `expect` then has `asleep` for phones,
 //     and `copied_locked` for a server.
 //   - `server_disk_slow SERVER`, `phone_disk_slow PHONES`: `fsync`, `for`.
 //   - `server_corrupted SERVER`: `records`, or `only=roster`; `cache`.
-//   - `channel_degraded`, `phone_roams PHONES`: `latency`; `for` on the first.
+//   - `channel_degraded`, `phone_roams PHONES`: `latency`; `for` on the first, and `kbit` a second on the other.
 //   - `server_changes_side SERVER`, `phone_changes_side PHONES`, `partition_heals`: `side`; only those on one side reach each
 //     other.
 //   - `drop_replies`, `phone_asleep`, `phone_offline`, `phone_blackholed`, `phone_garbled` `PHONES`: `for`. The last flips
@@ -101,6 +107,10 @@
 //     every fault and, with no server, demands that each write is copied.
 //   - `views_settle`: That, and then every app must hear every phone, and show a new write from each within 2 s. At all times,
 //     an app is held to its word on whom it has heard.
+//   - `care_goes_on PHONES`: `for`, `every`. They write on one chart, and each write must be copied or safe within 2 s, and on
+//     all their screens within 3 s.
+//   - `writes_spread HUBS`: `shifts=PHONES/PHONES`. After two sync periods, each write must outlive the servers and those
+//     hubs, with all wards but one, all shifts but one, or two thirds of the phones.
 //   - `foreign_phones`, `foreign_server SERVER`: `cert=copied` shows the site's certificate without its key.
 //
 // At rest, with room for everything, each retirement must end, a `keep_all` phone must have every record, and a write must

@@ -43,7 +43,15 @@ func Draw(seed uint64) string {
 		}
 		a.pause()
 	}
-	return withHolders(withPockets(withPeers(vary(a.story.String(), seed), seed), seed), seed) + sequel(seed, a.phones)
+	return withHolders(withPockets(withPeers(vary(lenient(a.story.String(), seed), seed), seed), seed), seed) + sequel(seed, a.phones)
+}
+
+// lenient has the phones with a scope or an age keep what a raid needs, in half of the stories from FirstWithHolders on.
+func lenient(story string, seed uint64) string {
+	if seed < FirstWithHolders || seed/2%2 == 0 {
+		return story
+	}
+	return strings.ReplaceAll(story, " scope=", " strict=no scope=")
 }
 
 // deal takes one in so many of some faults, each up to three times.

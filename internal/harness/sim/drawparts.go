@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// vary gives some stories longer pages, pages that are sealed in parts, handover files or a phone that keeps everything.
+// vary gives some stories longer pages, pages that are sealed in parts, handover files, a phone that keeps everything, or short days.
 // It has dice of its own, so the rest of a seed's story is the same with or without.
 func vary(story string, seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 7))}
@@ -34,6 +34,9 @@ func vary(story string, seed uint64) string {
 		for range 1 + a.IntN(3) {
 			lines = slices.Insert(lines, saved+1+a.IntN(len(lines)-saved), fmt.Sprintf("phone_sends_file %d\n", a.IntN(phones)))
 		}
+	}
+	if a.IntN(4) == 0 {
+		lines[0] = strings.TrimSuffix(lines[0], "\n") + pick(a, " day=5s\n", " day=15s\n")
 	}
 	return strings.Join(lines, "")
 }

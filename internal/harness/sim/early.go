@@ -22,9 +22,16 @@ func (care) Essential(kind string) bool               { return kind == essential
 func (care) Edition() int                             { return 1 }
 func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
+func (care) Amends(*event.Event) bool                 { return false }
 func (care) Refers(string, []byte) []event.ID         { return nil }
 func (care) Lapses(event.Entity, string) bool         { return false }
 func (care) Abridger(event.Entity, int) event.Thinner { return nil }
+
+func (care) Bearing(entity event.Entity, _ *event.Entry) census.Bearing {
+	return census.Bearing{Listed: inUse(entity), Anywhere: true}
+}
+
+func (care) DayBegan(_ string, at int64) int64 { return at - int64(10*recent/time.Second) }
 
 func inUse(entity event.Entity) bool { return entity.Key[len(entity.Key)-1]%3 != 2 }
 
@@ -38,6 +45,21 @@ func (care) Use(entity event.Entity, _ census.History) (use census.Use, err erro
 func (care) Keep(_ event.Entity, history []event.Entry, _ int) []bool {
 	return slices.Repeat([]bool{true}, len(history))
 }
+
+// Carry takes every other short note to be a dose.
+func (care) Carry(_ event.Entity, history []event.Entry, inUse bool) (carry []bool) {
+	for i := range history {
+		carry = append(carry, inUse && careNeeds(&history[i].Event))
+	}
+	return carry
+}
+
+func careNeeds(e *event.Event) bool {
+	const longestDose = 1000
+	return e.Kind == essentialKind || e.Kind != check.PictureKind && e.ID.Counter%2 == 0 && len(e.Body) <= longestDose
+}
+
+var judgedCare = check.Care{InUse: inUse, Needs: careNeeds}
 
 // checkEarly opens a chart as the API does. One that is served early must be in order, and have every essential event
 // and every one stamped since its stated time, of all that a complete chart would owe.
@@ -84,8 +106,9 @@ func mayLackWrittenOff(chart server.Chart) bool {
 	return chart.MayLack || chart.Standing.Missing > 0
 }
 
-// Served counts the charts that were found served early, and those of them that rested on a snapshot.
-type Served struct{ Early, FromSnapshot int }
+// Served counts the charts that were found served early, and those of them that rested on a snapshot. It also counts the
+// early lists that were not partial, and the early answers that phones were sent.
+type Served struct{ Early, FromSnapshot, Lists, Answers int }
 
 // Served is what the checks have met.
 func (w *World) Served() Served { return w.served }

@@ -64,7 +64,7 @@ func (f *handoverFile) sendTo(to *leader) bool {
 func (f *handoverFile) sendCarried(to *leader) {
 	defer to.fed()
 	for _, s := range f.carried {
-		if errors.Is(to.core.ReceiveCarried(f.key, s, false, &server.ReceivedWrites{}), server.ErrNotStamping) {
+		if errors.Is(to.core.ReceiveCarried(f.key, s, &server.ReceivedWrites{}), server.ErrNotStamping) {
 			to.after(tickEvery, func() { f.sendCarried(to) })
 			return
 		}

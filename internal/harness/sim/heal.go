@@ -42,7 +42,10 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.nothingLeftOver); err != nil {
 		return err
 	}
-	if err := w.waitFor(patience, w.holdersReleased); err != nil {
+	if err := w.waitFor(patience, func() error { return w.holdersReleased(false) }); err != nil {
+		return err
+	}
+	if err := w.waitFor(patience+2*w.syncPeriod, func() error { return w.holdersReleased(true) }); err != nil {
 		return err
 	}
 	if err := w.waitFor(patience, w.listsAreCurrent); err != nil {
@@ -201,8 +204,8 @@ func (w *World) recovered() error {
 	if err = errors.Join(err, gapsErr); err != nil {
 		return err
 	}
-	if counted := chief.committed().Status().Events; counted != len(history) {
-		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(history))
+	if counted := chief.committed().Status().Events; counted != len(check.Unwrapped(history)) {
+		return fmt.Errorf("%w: the status counts %d events, and the history has %d", check.ErrDiffers, counted, len(check.Unwrapped(history)))
 	}
 	claim := w.everything(chief.core.Roster())
 	doubt := chief.doubt(snapshot.Standing())

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"

@@ -2,20 +2,18 @@ package sim_test
 
 import (
 	"os"
-	"strings"
+	"regexp"
 	"testing"
 
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/harness/sim"
 )
 
-// Each of these stories is expected to fail, with the given words.
+// Each of these stories is expected to fail, in the words of its own bug. Any other failure is a new one.
 func TestStoriesOfKnownBugs(t *testing.T) {
-	for id, words := range map[string]string{
-		"N971":  "is not copied",
-		"N974":  "reordered",
-		"N1185": "reordered",
-		"N1186": "should have all that its author wrote",
+	for id, failure := range map[string]string{
+		"N971":  `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
+		"N2610": `care waited: phone-\d still carries`,
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
@@ -27,7 +25,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 			for seed := uint64(1); err == nil && seed <= 1000; seed++ { // any change to the product changes what a seed does
 				_, err = sim.Play(sim.WithSeed(string(story), seed), nil)
 			}
-			if err != nil && !strings.Contains(err.Error(), words) {
+			if err != nil && !regexp.MustCompile(failure).MatchString(err.Error()) {
 				t.Fatal(err)
 			}
 			knownbug.Expect(t, id, err == nil, "%v", err)

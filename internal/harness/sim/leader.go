@@ -26,7 +26,8 @@ type leader struct {
 	lastConn    server.Conn
 	term        event.Term // the last that it opened
 	durableTerm event.Term
-	opened      time.Duration
+	opened      time.Duration // when it last began to lead
+	daily       dailyTerm
 	tiny        bool // it has stamped while it knew of too few phones to make a write safe
 	checked     claimKey
 	borneOut    []checkpoint.Name // the checkpoints that have been held to the record
@@ -50,6 +51,7 @@ func (m *machine) lead(founding bool) {
 		Identity: m.id, New: founding, Addresses: []string{"https://" + m.name}, PageSize: w.pageSize, NoCustody: w.noCustody,
 		Essential: []string{essentialKind}, SyncPeriod: w.syncPeriod, Workers: 1 + w.dice.IntN(3), Random: w.keys,
 		Disk: fmt.Sprintf("%p", m.disk), Care: care{spellings: w.spellings}, Recent: recent, PartBytes: w.partBytes, HandoverKeys: w.handoverKeys(m.id.Cert.Lineage),
+		ClosePageAfter: w.day, Topics: topicsOf,
 		Dealer:       dealer.Back(trust.MostKitChanges - m.id.Cert.Lineage.Changes()),
 		DirectoryKey: directory.Key{byte(m.id.Cert.Lineage.Changes())}, EarlierDirectoryKeys: earlierKeys,
 	}, l.now()))
@@ -114,9 +116,12 @@ func (l *leader) act() {
 	if term != 0 && term != l.term {
 		w.logf("%s opens %s", l.machine.name, term)
 		l.term = term
-		l.opened = w.now
+		if !l.onlyClosesAPage() {
+			l.opened = w.now
+		}
 		l.noteOpening(term)
 	}
+	l.daily.follow(term, w.now)
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)
 	l.send(out.Urgent, true)

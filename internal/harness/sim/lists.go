@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/sim/check"
@@ -21,6 +22,7 @@ type follower struct {
 	asked time.Duration
 	heard time.Duration // when it asked for the list that it has
 	owed  event.Spans   // if it asked for a fresh one, what its server had stamped by then
+	named event.Spans   // likewise, all that its server knew to have been stamped
 }
 
 func (d *device) openApp(line) {
@@ -41,9 +43,10 @@ func (d *device) followList() {
 	}
 	fresh := w.now-f.heard > 2*askForListEvery
 	f.asked = w.now
-	f.owed = nil
+	f.owed, f.named = nil, nil
 	if fresh && !w.rotted && !k.leader.ended {
 		f.owed = heldBy(k.leader.committed().Snapshot()).OfTerm(k.leader.term)
+		f.named = k.leader.core.Snapshot().Extent()
 	}
 	engine.Ask(&wire.AskList{Have: f.list.Header.Edition, Fresh: fresh})
 }
@@ -72,13 +75,37 @@ func (d *device) takeList(answer *wire.List) error {
 	var behind wire.AskCharts
 	for _, line := range f.list.Lines {
 		if had, _ := old.Find(line.Entity); had.Tally.Lacks(line.Tally) > 0 {
+			if old.Early() { // its tallies are not what the phone was sent
+				had.Tally = census.Tally{}
+			}
 			behind.Charts = append(behind.Charts, wire.AskChart{Entity: line.Entity, Have: had.Tally, Recent: 1024})
 		}
 	}
 	if _, awaited := engine.Awaiting(); !awaited && len(behind.Charts) > 0 {
 		engine.Ask(&behind)
 	}
-	return d.world.record.Lists(f.list, inUse)
+	if f.list.Early() && !f.list.Partial() {
+		d.world.served.Lists++
+	}
+	return d.world.record.Lists(f.list, judgedCare, f.named.Minus(d.app.givenUp()))
+}
+
+// givenUp is the positions that the phone or its server knows to be written off, or void.
+func (c *client) givenUp() event.Spans {
+	given := c.engine.Roster().WrittenOff().Union(c.world.void(c.engine.Roster()))
+	if k := c.link; k != nil && !k.leader.ended {
+		given = given.Union(k.leader.core.Roster().WrittenOff()).Union(c.world.void(k.leader.core.Roster()))
+	}
+	return given
+}
+
+// checkEarlyAnswer holds an answer to its word that it has all that care needs.
+func (c *client) checkEarlyAnswer(chart phone.Chart) error {
+	if !chart.Early {
+		return nil
+	}
+	c.world.served.Answers++
+	return c.world.record.EarlyAnswer(chart.Entity, chart.Tally.Held, chart.Stands, c.givenUp(), judgedCare)
 }
 
 // listsAreCurrent checks that each open app has a list of all that the server holds.

@@ -23,6 +23,7 @@ type radio struct {
 	swallows   int // as a hub, it passes nothing on
 	lies       int // as a hub, it says that holders have what it never sent them
 	slowBy     time.Duration
+	kbit       int // what its link carries each way in a second, or zero for no limit
 	server     bool
 	remote     int // a server that only other servers reach
 }
@@ -59,6 +60,7 @@ type pipe struct {
 	stuck     func() bool // there is no route just now
 	abandoned func() bool // one end has given up, so what is stuck never arrives
 	queue     []packet
+	busyUntil time.Duration // when the last of the queue will have been on the air
 	moving    bool
 	closed    bool // nothing more is sent
 	deliver   func(data []byte)
@@ -100,7 +102,11 @@ func (p *pipe) send(data []byte) {
 	}
 	w := p.world
 	p.closed = data == nil
-	p.queue = append(p.queue, packet{data, w.now + time.Millisecond + w.upTo(w.latency+w.slowBy+p.radio.slowBy)})
+	p.busyUntil = max(p.busyUntil, w.now)
+	if p.radio.kbit > 0 {
+		p.busyUntil += time.Duration(8*len(data)) * time.Millisecond / time.Duration(p.radio.kbit)
+	}
+	p.queue = append(p.queue, packet{data, p.busyUntil + time.Millisecond + w.upTo(w.latency+w.slowBy+p.radio.slowBy)})
 	if !p.moving {
 		p.moving = true
 		p.move()

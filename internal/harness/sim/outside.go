@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/model/event"
 )
 

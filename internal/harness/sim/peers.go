@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/core/mesh"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/scenario"
 )
@@ -201,7 +201,7 @@ func describePeer(m wire.Message) string {
 	case *wire.Offer:
 		return fmt.Sprintf("%T of parcel %d, from %d of %d, to %x", m, m.Part.Parcel, m.Part.Offset, m.Part.Size, m.To)
 	case *wire.Posts:
-		return fmt.Sprintf("%T of %d, %d fresh, after %d; more: %v, current: %v", m, len(m.Signatures)/64, m.Fresh, m.Read, m.More, m.Current)
+		return fmt.Sprintf("%T of %d, %d fresh, after %d; ack: %v, current: %v", m, len(m.Signatures)/64, m.Fresh, m.Read, m.Ack, m.Current)
 	case *wire.Forwards:
 		return fmt.Sprintf("%T of %d", m, len(m.Parts))
 	}

@@ -35,7 +35,7 @@ var phoneSteps = map[scenario.Action]func(*device, line){
 	scenario.PhoneFrozen:         (*device).freeze,
 	"phone_disk_slow":            func(d *device, l line) { d.disk.slow(l) },
 	scenario.PhoneChangesSide:    func(d *device, l line) { d.side = l.number("side", 0) },
-	scenario.PhoneRoams:          func(d *device, l line) { d.slowBy = l.duration("latency", 0); d.hangUp() },
+	scenario.PhoneRoams:          (*device).roam,
 	scenario.PhoneClock:          func(d *device, l line) { d.offset = d.world.noteClock(l.duration("offset", 0), true) },
 	scenario.PhonePowerCut:       func(d *device, _ line) { d.cutPower() },
 	scenario.PhoneLost:           func(d *device, _ line) { d.world.harmed = true; d.lose() },
@@ -69,6 +69,11 @@ var operatorSteps = map[scenario.Action]func(*device, line){
 	"operator_revokes":         (*device).revoke,
 }
 
+func (d *device) roam(l line) {
+	d.slowBy, d.kbit = l.duration("latency", 0), l.number("kbit", 0)
+	d.hangUp()
+}
+
 func (d *device) hangUp() {
 	if d.app != nil {
 		d.app.hangUp()
@@ -98,6 +103,7 @@ func (d *device) writeAgain(line) {
 func (d *device) retain(l line) {
 	d.cfg.MaxAge = l.duration("max_age", 0)
 	d.cfg.Scope = scopes[l.options["scope"]]
+	d.cfg.Strict = l.options["strict"] != "no"
 	d.cfg.KeepAll = l.options["keep_all"] == "yes"
 	d.setBudget(l.number("budget", 0))
 	d.hangUp()

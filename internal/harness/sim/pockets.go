@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/core/server"
 )
 

@@ -20,6 +20,9 @@ func (l *leader) reviewHasTheRest(history []event.Entry) error {
 	}
 	// A revoked phone is not told of revocations, so it offers only what it holds at void positions.
 	claim.Revoked = nil
+	// A server that says that the phones are full wraps nothing, so a void wrapper is not stamped again. Its record is still owed.
+	room := l.committed().Exposure().Room
+	claim.Unwrapped = room.Capacity > 0 && room.History >= room.Capacity
 	return w.record.Includes(history, claim)
 }
 

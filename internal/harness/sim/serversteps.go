@@ -25,6 +25,7 @@ var serverSteps = map[scenario.Action]func(*machine, line){
 	"server_reads_fail":       (*machine).failReads,
 	"server_corrupted":        (*machine).corrupt,
 	"server_changes_side":     func(m *machine, l line) { m.side = l.number("side", 0) },
+	"server_roams":            func(m *machine, l line) { m.kbit = l.number("kbit", 0) },
 	"operator_revokes_server": (*machine).revoke,
 	"outside_write_to":        (*machine).takeOutsideWrite,
 	"server_roster_rots":      (*machine).rotRoster,

@@ -44,6 +44,17 @@ func TestDrawnSchedules(t *testing.T) {
 	}
 }
 
+func TestDrawnSchedulesWithPictures(t *testing.T) {
+	for seed := uint64(1); seed <= quickShare/5; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := sim.Play(sim.DrawWithPictures(seed), nil); err != nil {
+				t.Fatalf("%v\nsee it with: go run ./internal/harness/sim/soak -pictures -shrink %d", err, seed)
+			}
+		})
+	}
+}
+
 func TestASeedAlwaysPlaysTheSameWay(t *testing.T) {
 	for seed := uint64(1); seed <= quickShare/6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -56,9 +56,11 @@ type settings struct {
 	entities, pageSize   int
 	spellings            int // of each patient
 	partBytes            int
+	pictureEvery         int    // one write in so many is a picture
 	native, powered      string // selectors of phones; with none native, phones do not copy to each other
 	noCustody, edges     bool
 	syncPeriod           time.Duration
+	day                  time.Duration // how long a page may stay open; zero for the real day
 	latency, fsync, work time.Duration // the longest that a message, a sync and a job take
 }
 
@@ -67,6 +69,7 @@ func settingsOf(l line) settings {
 		seed: uint64(l.number("seed", 1)), founders: l.number("phones", 5), wards: l.number("wards", 2),
 		entities: l.number("patients", 6), pageSize: l.number("page", 8), noCustody: l.options["custody"] == "off",
 		spellings: l.number("spellings", 1), native: l.options["native"], powered: l.options["powered"], edges: l.options["edges"] == "yes",
+		pictureEvery: l.number("pictures", 0), day: l.duration("day", 0),
 		syncPeriod: l.duration("sync", 10*time.Second), latency: l.duration("latency", 10*time.Millisecond),
 		fsync: l.duration("fsync", 5*time.Millisecond), work: l.duration("work", 5*time.Millisecond), partBytes: l.number("part", 0),
 	}

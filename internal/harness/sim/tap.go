@@ -19,6 +19,8 @@ var (
 	ackKind     = wire.Encode(&wire.Ack{})[0]
 	proofKind   = wire.Encode(&wire.Proof{})[0]
 	eraseKind   = wire.Encode(&wire.Erase{})[0]
+
+	keptElsewhereKind = wire.Encode(&wire.KeptElsewhere{})[0]
 )
 
 // noteOrders tells the record what a server has let a phone drop, and notes what else it has asked of it.
@@ -33,7 +35,13 @@ func (c *client) noteOrders(data []byte) {
 		}
 	}
 	if data[0] == eraseKind {
-		c.disk.truth.ReleasedSymbols(must(wire.Decode(data)).(*wire.Erase).Release)
+		erase := must(wire.Decode(data)).(*wire.Erase)
+		if c.disk.truth.ReleasedSymbols(erase.Release); erase.Last {
+			c.disk.truth.MayRetire()
+		}
+	}
+	if data[0] == keptElsewhereKind {
+		c.disk.truth.KeptElsewhere(must(wire.Decode(data)).(*wire.KeptElsewhere).Positions)
 	}
 	if data[0] == convertKind {
 		c.world.reach(Converted)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/live"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/harness/sim/check"
 	"lifeboat/internal/model/event"
@@ -148,7 +148,7 @@ func (w *World) viewsSettle(l line) {
 	}
 	w.wait(turnPageEvery - w.now%turnPageEvery + time.Second)
 	for _, d := range phones {
-		d.write(w.compose(20))
+		d.write(w.composePadded(w.dice.IntN(21))) // the time is promised for records, and not for pictures
 	}
 	limit := max(seenWithin, w.longestPath())
 	w.wait(limit)

@@ -12,7 +12,12 @@ func entity(n int) event.Entity { return event.Entity{Type: "patient", Key: fmt.
 func (w *World) anyEntity() event.Entity { return entity(w.dice.IntN(1 + w.dice.IntN(w.entities))) }
 
 // compose makes a write that differs from every other, padded with about so many bytes that do not compress.
-func (w *World) compose(bytes int) event.Write { return w.composePadded(w.dice.IntN(bytes + 1)) }
+func (w *World) compose(bytes int) event.Write {
+	if w.pictureEvery > 0 && w.calm == nil && (w.writes+1)%w.pictureEvery == 0 {
+		return w.composePicture(4200 + w.dice.IntN(3000))
+	}
+	return w.composePadded(w.dice.IntN(bytes + 1))
+}
 
 // composePadded is compose with exactly so many.
 func (w *World) composePadded(bytes int) event.Write {

@@ -75,8 +75,13 @@ func (g *game) judgePapers(p *playing, name Writer, f facts) {
 
 	h.view = appFluids
 	got, want := 0, f.transfusions*transfusionML+f.drinks*drinkML
-	for _, day := range decode[struct{ Fluids []struct{ In int } }](g.fault.apply(appFluids, d.call("flowsheet", fields{"key": f.band}))).Fluids {
+	sheet := decode[struct {
+		Fluids  []struct{ In int }
+		InDoubt int `json:"fluids_in_doubt"`
+	}](g.fault.apply(appFluids, d.call("flowsheet", fields{"key": f.band})))
+	for _, day := range sheet.Fluids {
 		got += day.In
 	}
-	h.weigh("fluids in", got == want, h.staysInDoubt(paper.row), got, want)
+	marked := max(got-want, want-got) <= sheet.InDoubt*drinkML // the mark excuses only as many drinks as it counts
+	h.weigh("fluids in", got == want, marked || h.staysInDoubt(paper.row), got, want)
 }

@@ -135,7 +135,7 @@ func (g *game) record(p *playing, a Act) (done bool) {
 			id = must(s.Submit(fmt.Sprint(p.Seed, "/", a.N), must(event.ParseWrite(line))))
 		}))
 	} else {
-		d.call("warnings", fields{"write": line, "now": g.now().Wall})
+		d.call("check", fields{"write": line, "now": g.now().Wall})
 		check(json.Unmarshal(d.call("write", line), &id))
 		p.mistimed = p.mistimed || d.jumped
 	}
@@ -148,7 +148,7 @@ func (g *game) record(p *playing, a Act) (done bool) {
 }
 
 // careVerbs are those whose forms ask about a discharged patient's stay.
-var careVerbs = []Verb{Triage, Move, Vitals, Order, Dose, Transfuse, Tourniquet, Discharge}
+var careVerbs = []Verb{Triage, Move, Vitals, Order, Dose, Transfuse, Tourniquet, Drink, Discharge}
 
 // fromScreen opens the chart, and completes a write as its form would. Staff record it whatever the form warns of.
 func (g *game) fromScreen(p *playing, a Act, w *write) (possible bool) {

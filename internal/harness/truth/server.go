@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/link/pipe"
 	"lifeboat/internal/host/serverhost"
@@ -56,7 +57,7 @@ type phoneLink struct {
 
 func newMemoryHost(source clock.Source, keys io.Reader) *memoryHost {
 	h := &memoryHost{clock: source, keys: keys, root: must(trust.NewSecret(keys)), links: map[server.Conn]phoneLink{}, cutOff: map[Writer]bool{}}
-	h.cfg = server.Config{New: true, Addresses: []string{address}, Essential: record.EssentialKinds, Care: cases.Care()}
+	h.cfg = server.Config{New: true, Addresses: []string{address}, Essential: record.EssentialKinds, Care: cases.Care(), Topics: topics.Of}
 	h.start(true)
 	h.cfg.New = false
 	return h

@@ -1,5 +1,5 @@
 // Package discovery announces and finds a site's devices on the local network, by multicast DNS (RFC 6762) and DNS
-// service discovery (RFC 6763), over IPv4.
+// service discovery (RFC 6763), over IPv4. Where multicast is blocked, a server can call each address of its subnet instead.
 //
 // What it finds is only a hint: a device must still prove who it is once connected. An announcement outlives changes
 // to the machine's networks, such as an adapter that is unplugged and plugged in again.

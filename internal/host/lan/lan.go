@@ -49,3 +49,13 @@ func Adapters() (adapters []Adapter) {
 	}
 	return adapters
 }
+
+// Subnets lists the machine's address on each network that it is connected to.
+func Subnets() (subnets []netip.Prefix) {
+	for _, adapter := range Adapters() {
+		if adapter.Flags&net.FlagRunning != 0 {
+			subnets = append(subnets, adapter.Addresses...)
+		}
+	}
+	return subnets
+}

@@ -37,13 +37,22 @@ type Dialer struct {
 
 // Dial opens a link to the server at url, which has the form https://HOST:PORT.
 func (d Dialer) Dial(ctx context.Context, url string) (transport.Link, error) {
+	conn, err := d.DialPath(ctx, url, Path)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// DialPath is Dial for a link that is taken at another path.
+func (d Dialer) DialPath(ctx context.Context, url, path string) (*Conn, error) {
 	dialer := websocket.Dialer{
 		NetDialTLSContext: d.dialInTime,
 		ReadBufferSize:    readBuffer,
 		WriteBufferSize:   writeBuffer,
 		WriteBufferPool:   &writeBuffers,
 	}
-	target := "wss://" + strings.TrimPrefix(url, "https://") + Path
+	target := "wss://" + strings.TrimPrefix(url, "https://") + path
 	socket, response, err := dialer.DialContext(ctx, target, http.Header{"User-Agent": {""}})
 	if response != nil {
 		response.Body.Close()
@@ -54,11 +63,7 @@ func (d Dialer) Dial(ctx context.Context, url string) (transport.Link, error) {
 	case err != nil:
 		return nil, err
 	}
-	conn, err := newConn(socket)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
+	return newConn(socket)
 }
 
 // DialTLS opens a TLS connection to a peer that has yet to prove itself, by signing the connection's Binding.

@@ -2,8 +2,8 @@ package nearby
 
 import (
 	"cmp"
-	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,16 +13,6 @@ import (
 
 // mostNetworks is how many IP addresses a hub gives out. One more place is kept for what browsers need.
 const mostNetworks = wire.MaxAddresses - 1
-
-// machineNetworks lists the machine's address on each network that it is connected to.
-func machineNetworks() (networks []netip.Prefix) {
-	for _, adapter := range lan.Adapters() {
-		if adapter.Flags&net.FlagRunning != 0 {
-			networks = append(networks, adapter.Addresses...)
-		}
-	}
-	return networks
-}
 
 // bestAddresses picks those at which other phones are most likely to reach this one. A laptop may also be on the
 // networks of its containers and tunnels, so a server's network comes first, and then IPv4.
@@ -42,4 +32,18 @@ func bestAddresses(networks []netip.Prefix, servers []string, port int) (address
 		}
 	}
 	return addresses
+}
+
+// cableName matches what Linux, Android and Windows call an Ethernet adapter. A Mac's en0 may be either kind.
+var cableName = regexp.MustCompile(`^(eth\d|en[a-z]|Ethernet)`)
+
+// onCable reports whether the first of a phone's addresses is on an Ethernet adapter.
+func onCable(adapters []lan.Adapter, addresses []string) bool {
+	if len(addresses) == 0 {
+		return false
+	}
+	first, _ := netip.ParseAddrPort(addresses[0])
+	return slices.ContainsFunc(adapters, func(a lan.Adapter) bool {
+		return cableName.MatchString(a.Name) && slices.ContainsFunc(a.Addresses, func(p netip.Prefix) bool { return p.Addr() == first.Addr() })
+	})
 }

@@ -66,13 +66,17 @@ func (n *Network) listen(ctx context.Context, host *phonehost.Host) error {
 	defer stop() //nolint:errcheck // it only closes sockets
 	forBrowsers, stopBrowsers := n.answerBrowsers(ip, host)
 	defer stopBrowsers()
+	if beyondLoopback {
+		defer discovery.HearCalls(ctx, n.Site, host.Called)()
+	}
 	var current announcement
 	defer current.end()
 	for servers := host.ServerAddresses(); discovery.OnNetwork(servers) == beyondLoopback; servers = host.ServerAddresses() {
 		addresses := []string{listener.Addr().String()}
 		if beyondLoopback {
-			addresses = bestAddresses(machineNetworks(), servers, n.Port)
+			addresses = bestAddresses(lan.Subnets(), servers, n.Port)
 		}
+		host.SetWired(onCable(lan.Adapters(), addresses))
 		host.Listening(append(addresses, forBrowsers...), n.Powered || n.Charging != nil && n.Charging())
 		if self, answers := host.Announcement(); !answers || n.NoMDNS {
 			current.end()

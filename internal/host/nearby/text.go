@@ -13,6 +13,7 @@ import (
 const (
 	phoneField   = "phone=%08x"
 	poweredField = "powered=1"
+	wiredField   = "wired=1"
 	slowField    = "slow=1"
 )
 
@@ -20,6 +21,9 @@ func textOf(self wire.Hub) []string {
 	text := []string{fmt.Sprintf(phoneField, uint32(self.Phone))}
 	if self.Powered {
 		text = append(text, poweredField)
+	}
+	if self.Wired {
+		text = append(text, wiredField)
 	}
 	if self.Slow {
 		text = append(text, slowField)
@@ -34,7 +38,8 @@ func textOf(self wire.Hub) []string {
 func hubsIn(announcements []discovery.Found) (hubs []wire.Hub) {
 	forBrowsers := map[int]direct.Entry{} // by the index in hubs
 	for _, found := range announcements {
-		hub := wire.Hub{Powered: slices.Contains(found.Text, poweredField), Slow: slices.Contains(found.Text, slowField)}
+		has := func(field string) bool { return slices.Contains(found.Text, field) }
+		hub := wire.Hub{Powered: has(poweredField), Slow: has(slowField), Wired: has(wiredField)}
 		named := slices.ContainsFunc(found.Text, func(field string) bool {
 			_, err := fmt.Sscanf(field, phoneField, &hub.Phone)
 			return err == nil

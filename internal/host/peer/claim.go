@@ -25,6 +25,8 @@ type Claim struct {
 	URL string `json:"url"`
 	// Protocol is the version that it speaks to phones.
 	Protocol int `json:"protocol,omitempty"`
+	// Machine is its host's name. It is only shown.
+	Machine string `json:"machine,omitempty"`
 	Standing
 	// Key is the key that signed the claim.
 	Key trust.Key `json:"-"`
@@ -44,6 +46,10 @@ type Standing struct {
 	Phones int `json:"phones,omitempty"`
 	// HadPhones is true if any has been since it began to lead.
 	HadPhones bool `json:"had_phones,omitempty"`
+	// CrawlMS is the least that a leader's last few syncs took, if that is very long.
+	CrawlMS int64 `json:"crawl_ms,omitempty"`
+	// Relieves is true for a few seconds of a server that has taken over from such a leader, which still has the phones.
+	Relieves bool `json:"relieves,omitempty"`
 	// Mirror is true of a server that only copies, and will never take over.
 	Mirror bool `json:"mirror,omitempty"`
 	// DiskFailed is true of a server that could not take over.
@@ -67,6 +73,8 @@ func (s Standing) Outranks(other Standing) bool {
 	switch {
 	case !s.Leading:
 		return false
+	case s.Relieves != other.Relieves:
+		return s.Relieves
 	case s.Phones != other.Phones:
 		return s.Phones > other.Phones
 	case s.HadPhones != other.HadPhones:

@@ -19,6 +19,7 @@
 //   - `leading`: It takes phones, and its disk has just completed a sync.
 //   - `term`: The term that it is stamping in, as a 64-bit decimal; `"0"` if none.
 //   - `phones`, `had_phones`: How many phones have spoken to it in the last 5 s, and whether any has since it began to lead.
+//   - `machine`: Its host's name, by which operators know it until they give it another.
 //   - `mirror`: Present, and true, if it never takes over.
 //   - `protocol`: The version that it speaks to phones.
 //   - `standby`, `verdict`: It is a standby; and, in a leader's answer to one, that standby's state. Any revoked server is
@@ -37,12 +38,15 @@
 //
 // # Who leads
 //
-//   - A spare takes over after 3 to 3.7 s of its leader's silence. A leader falls silent 2 s into a sync of its disk. For a
-//     minute after a slower sync that did end, it allows twice that time, up to 15 s.
+//   - A spare takes over after 3 to 3.7 s of its leader's silence. A pause of its own counts as half a second at most.
+//   - A leader falls silent 2 s into a sync of its disk. For a minute after a slower sync that did end, it allows twice that
+//     time, up to 15 s.
 //   - A spare also takes over once more phones have come back to it a second time than the leader has, or when a phone shows
 //     it that the leader is revoked.
 //   - A server that starts asks at every address on its roster for up to 1 s. If one is stamping, it hands over what that one
 //     lacks, and becomes its spare.
+//   - A leader looks for others every 1.5 s while a phone is unheard, and every 6 s while one is away. It asks by multicast
+//     DNS, and at any address that a phone has found or been given.
 //   - When two leaders meet, the one with fewer phones hands over. With equal numbers, one that has had no phone yields, and
 //     then the one with the lower term.
 //   - A standby takes over once it finds no server and a phone has waited 2 s at it. It leaves the lead to a spare, or to a

@@ -42,7 +42,7 @@ func (w *Watcher) answer(r *http.Request, caller Claim) ([]byte, error) {
 }
 
 func (w *Watcher) claim(standing Standing) Claim {
-	return Claim{Process: w.process, URL: w.cfg.URL(), Protocol: wire.Version, Standing: standing}
+	return Claim{Process: w.process, URL: w.cfg.URL(), Protocol: wire.Version, Machine: w.cfg.Machine, Standing: standing}
 }
 
 // ask introduces this server to the one at url, and returns that one's claim.

@@ -28,6 +28,7 @@ const (
 type Config struct {
 	Identity trust.Server
 	URL      func() string // this server's
+	Machine  string
 	// Standing says whether this server takes phones, and in which term it is stamping. It is given the caller's
 	// introduction, which may be an old one played again.
 	Standing func(ctx context.Context, caller Claim) Standing
@@ -57,6 +58,7 @@ type Watcher struct {
 
 	mu        sync.Mutex
 	asked     map[string]chan struct{} // closed once the first question is answered or has failed
+	trying    map[string]bool
 	sightings map[string]Sighting
 	disowned  map[trust.Key]bool
 	mirrors   map[string]bool // the addresses whose servers last introduced themselves as mirrors
@@ -68,6 +70,7 @@ func NewWatcher(cfg Config) *Watcher {
 	w := &Watcher{
 		cfg: cfg, process: rand.Text(), ctx: ctx, stop: stop,
 		asked: map[string]chan struct{}{}, sightings: map[string]Sighting{}, disowned: map[trust.Key]bool{}, mirrors: map[string]bool{},
+		trying: map[string]bool{},
 	}
 	w.transport = &http.Transport{DialTLSContext: w.dial, DisableCompression: true}
 	return w
@@ -97,6 +100,28 @@ func (w *Watcher) Watch(urls ...string) {
 			go w.watch(url, sync.OnceFunc(func() { close(asked) }))
 		}
 	}
+}
+
+// Try asks once at each of some addresses that nobody has vouched for, and watches those at which a server of the site
+// answers. It does not wait. So no number of false hints can take the place of a true one.
+func (w *Watcher) Try(urls ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, url := range urls {
+		if url != w.cfg.URL() && w.asked[url] == nil && !w.trying[url] {
+			w.trying[url] = true
+			go w.try(url)
+		}
+	}
+}
+
+func (w *Watcher) try(url string) {
+	if _, err := w.ask(w.ctx, url); err == nil {
+		w.Watch(url)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.trying, url)
 }
 
 // Addresses is all that are watched, in order.

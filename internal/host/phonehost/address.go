@@ -18,3 +18,15 @@ func (h *Host) ServerAddresses() []string {
 	defer h.mu.Unlock()
 	return slices.Concat(h.cfg.Addresses, h.phone.Addresses())
 }
+
+// mostCallers bounds the addresses that are kept of those that have called, since anyone on the network may.
+const mostCallers = 4
+
+// Called says that a server of the site seems to be at an address. The phone tries it whenever it has none.
+func (h *Host) Called(url string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Contains(h.callers, url) {
+		h.callers = append([]string{url}, h.callers[:min(len(h.callers), mostCallers-1)]...)
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/host/link/sendqueue"
 	"lifeboat/internal/host/transport"
-	"lifeboat/internal/host/wake"
 )
 
 const (
@@ -21,7 +20,6 @@ const (
 	// that restarts can read nothing of its disk until a phone has given it the key.
 	quickRounds = 2
 	longestRest = 5 * time.Second
-	discoverGap = time.Second
 	// standbyAfter is how long a phone looks for its servers before it tries the standbys too. They are nearly always off.
 	// So an ordinary wake or restart costs no attempt there, and a browser, which slows down after many failures, has fewer.
 	standbyAfter = 2 * time.Second
@@ -109,7 +107,7 @@ func (f *finder) find(ctx context.Context) *session {
 		case a := <-attempts:
 			if a.err == nil {
 				f.usual = a.took
-				return &session{url: a.url, link: a.link, out: sendqueue.New(a.link)}
+				return &session{url: a.url, link: a.link, out: sendqueue.New(a.link), others: f.others(a.url)}
 			}
 			delete(dialling, a.url)
 			hung[a.url] = hung[a.url] || a.hung
@@ -142,12 +140,18 @@ func (f *finder) due(first, standbys bool) []string {
 	}
 	h := f.host
 	h.mu.Lock()
-	urls := slices.Concat(h.cfg.Addresses, h.phone.Addresses(), f.discovered)
+	urls := slices.Concat(h.cfg.Addresses, h.phone.Addresses(), f.discovered, h.callers)
 	if standbys {
 		urls = append(urls, h.phone.Roster().StandbyAddresses()...)
 	}
 	h.mu.Unlock()
 	return slices.DeleteFunc(urls, func(url string) bool { return resting(url) || h.cfg.Skip != nil && h.cfg.Skip(url) })
+}
+
+// others is where a server has been found or may be, but for one address. The found ones are first.
+func (f *finder) others(but string) []string {
+	skip := f.host.cfg.Skip
+	return slices.DeleteFunc(slices.Concat(f.discovered, f.host.cfg.Addresses), func(url string) bool { return url == but || skip != nil && skip(url) })
 }
 
 // patience is how long a dial that begins now may take, or zero if that is left to the dialer.
@@ -177,14 +181,26 @@ func (f *finder) dial(ctx context.Context, url string, patience time.Duration, a
 	}
 }
 
+// discover searches less and less often, and begins afresh when the phone's hub finds a server.
 func (f *finder) discover(ctx context.Context, discoveries chan<- []string) {
-	for wake.After(ctx, redialAfter); ctx.Err() == nil; wake.After(ctx, discoverGap) {
-		if urls := f.host.cfg.Discover(ctx); len(urls) > 0 {
+	h := f.host
+	for began, gap := time.Now(), redialAfter; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.seek:
+			began = time.Now()
+		case <-time.After(gap + rand.N(gap/4)):
+		}
+		if urls := h.cfg.Discover(ctx); len(urls) > 0 {
 			select {
 			case discoveries <- urls:
 			case <-ctx.Done():
 			}
 		}
+		h.mu.Lock()
+		gap = h.phone.Mesh().ServerSearchGap(time.Since(began))
+		h.mu.Unlock()
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 	"log/slog"
 	"sync"
 
-	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/transport"
@@ -30,6 +30,8 @@ type Config struct {
 	Store store.Store // the one that the engine was opened on
 	Dial  transport.Dialer
 	Clock clock.Source
+	// Reserve, if set, has so many bytes of the store's storage set aside, in place of any earlier. See phone.ReserveBytes.
+	Reserve func(bytes int64) error
 	// Addresses are tried as well as those that the engine knows.
 	Addresses []string
 	// Skip, if set, leaves out the addresses for which it is true.
@@ -62,6 +64,8 @@ type Host struct {
 	running sync.WaitGroup
 	input   wake.Signal // the engine may have output
 	woken   wake.Signal // the phone has woken
+	seek    wake.Signal // its hub has found a server
+	refused wake.Signal // the store does not sync
 
 	endEnquiry context.CancelFunc // the pump's; nil unless the link is in doubt
 
@@ -74,6 +78,7 @@ type Host struct {
 	flushers []chan struct{}
 	settlers []chan struct{} // like flushers, but they do not wait for a disk that takes nothing
 	trouble  error
+	callers  []string // see Called
 
 	putToSleep bool // by SetAwake, and not by the engine's own decision
 }
@@ -90,13 +95,16 @@ func Start(p *phone.Phone, cfg Config) *Host {
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
 		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep, putToSleep: cfg.Asleep,
-		input: wake.New(), woken: wake.New(), peers: map[mesh.Link]*peer{},
+		input: wake.New(), woken: wake.New(), seek: wake.New(), refused: wake.New(), peers: map[mesh.Link]*peer{},
 	}
 	p.Mesh().View().Topics = cfg.Topics
 	p.Mesh().SetEnabled(cfg.Clock(), cfg.DialPeer != nil && !cfg.Asleep)
 	h.input.Raise()
 	h.running.Go(func() { h.pump(ctx) })
 	h.running.Go(func() { h.stayLinked(ctx) })
+	if cfg.Reserve != nil {
+		h.running.Go(func() { h.keepReserve(ctx) })
+	}
 	return h
 }
 

@@ -36,10 +36,14 @@ func (h *Host) pumpWithNoRoom(ctx context.Context, first step) (held step, synce
 		s.Charts = nil
 		s.flushers = nil
 		h.carryOut(ctx, s)
-		if tick && h.cfg.Store.Sync() == nil {
+		if !tick {
+			continue
+		}
+		if h.cfg.Store.Sync() == nil {
 			h.Do(func(p *phone.Phone, _ clock.Now) { p.RoomAgain() })
 			return held, true
 		}
+		h.refused.Raise()
 	}
 }
 

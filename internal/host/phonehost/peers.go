@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/core/mesh"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/mesh"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link/sendqueue"
 	"lifeboat/internal/host/transport"
@@ -30,6 +30,11 @@ type peer struct {
 // Listening tells the engine where other phones can reach this one.
 func (h *Host) Listening(addresses []string, powered bool) {
 	h.Do(func(p *phone.Phone, _ clock.Now) { p.Mesh().Listening(addresses, powered) })
+}
+
+// SetWired tells the engine whether other phones reach this one over a cable.
+func (h *Host) SetWired(wired bool) {
+	h.Do(func(p *phone.Phone, _ clock.Now) { p.Mesh().SetWired(wired) })
 }
 
 // Announcement is the phone's answer to a search for hubs, and whether it should answer one just now.
@@ -95,6 +100,9 @@ func (h *Host) servePeers(ctx context.Context, out mesh.Output) {
 		if p := h.peers[number]; p != nil {
 			p.close()
 		}
+	}
+	if out.SeekServer {
+		h.seek.Raise()
 	}
 	if out.Discover && h.cfg.FindPeers != nil {
 		h.running.Go(func() {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/wake"
 )
 
@@ -124,6 +124,9 @@ func (h *Host) syncStore(ctx context.Context) bool {
 		}
 		if failures == 1 {
 			h.cfg.Log.Error("cannot write to the disk; nothing is confirmed until that works again", "error", err)
+		}
+		if failures > 1 { // one may be chance
+			h.refused.Raise()
 		}
 		if failures == mostFailedSyncs && h.outOfRoom() {
 			return false

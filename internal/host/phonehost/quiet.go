@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 )

@@ -19,7 +19,8 @@ type session struct {
 	url     string
 	link    transport.Link
 	out     *sendqueue.Queue
-	trusted bool // the engine accepted the server
+	trusted bool     // the engine accepted the server
+	others  []string // other addresses where the phone looked, until the server has been told
 }
 
 // stayLinked keeps the phone linked to a server whenever it is awake.
@@ -49,7 +50,12 @@ func (h *Host) converse(ctx context.Context, s *session) (trusted bool) {
 	})
 	message, err := s.link.Read()
 	for ; err == nil; message, err = s.link.Read() {
-		h.Do(func(p *phone.Phone, now clock.Now) { p.Receive(now, message) })
+		h.Do(func(p *phone.Phone, now clock.Now) {
+			p.Receive(now, message)
+			if len(s.others) > 0 && p.TellFound(s.others) {
+				s.others = nil
+			}
+		})
 	}
 	// A server's last message may say why it hung up. The engine must report that before it forgets the link.
 	_ = h.await(ctx, &h.settlers) // fails only when the host is stopping

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/host/discovery"
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/wake"
 )
 
@@ -56,11 +58,40 @@ func reachableIP(listening net.IP, interfaces func() ([]net.Addr, error), inUse 
 // the router that gives it one.
 func (h *Host) followAddress(ctx context.Context) {
 	for wake.After(ctx, addressEvery) {
-		if ip := reachableIP(h.web.listening.IP, h.cfg.Interfaces, h.web.ip); !ip.Equal(h.web.ip) {
+		if ip := h.machineIP(); !ip.Equal(h.web.ip) && h.listenAt(ip) == nil { // if that fails, it is tried again
 			h.useAddress(ip)
 			h.cfg.Log.Info("the machine has a new address", "ip", ip, "url", h.URL())
 		}
+		h.network.reach(h.web.ip, h.web.listening.Port, h.machineHas(h.web.ip), h.cfg.Log)
 	}
+}
+
+// machineIP is the address at which the server should be now.
+func (h *Host) machineIP() net.IP {
+	if h.web.pin.adapter == "" {
+		return reachableIP(h.web.listening.IP, h.cfg.Interfaces, h.web.ip)
+	}
+	return h.web.pin.follow(addrOf(h.web.ip), lan.Adapters()).AsSlice()
+}
+
+func addrOf(ip net.IP) netip.Addr {
+	addr, _ := netip.AddrFromSlice(ip) // none is the zero address
+	return addr.Unmap()
+}
+
+func (h *Host) listenAt(ip net.IP) error {
+	if h.web.listening.IP.IsUnspecified() {
+		return nil
+	}
+	return h.web.port.move((&net.TCPAddr{IP: ip, Port: h.web.listening.Port}).String())
+}
+
+func (h *Host) machineHas(ip net.IP) bool {
+	addresses, _ := h.cfg.Interfaces() // none is the same as no network
+	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, ok := address.(*net.IPNet)
+		return ok && network.IP.Equal(ip)
+	})
 }
 
 // preparedURL is the address that a standby was prepared with, unless that names an IP address that the machine lacks.
@@ -72,13 +103,7 @@ func (h *Host) preparedURL() string {
 	if err != nil {
 		return ""
 	}
-	ip := net.ParseIP(u.Hostname())
-	addresses, _ := h.cfg.Interfaces() // none is the same as no network
-	has := slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, ok := address.(*net.IPNet)
-		return ok && network.IP.Equal(ip)
-	})
-	if ip == nil || ip.IsLoopback() || has {
+	if ip := net.ParseIP(u.Hostname()); ip == nil || h.machineHas(ip) {
 		return h.prepared.URL
 	}
 	return ""
@@ -88,7 +113,7 @@ func (h *Host) preparedURL() string {
 // where it listens, since it cannot know which one the phones are on.
 func (h *Host) useAddress(ip net.IP) {
 	h.web.ip = ip
-	urls := h.cfg.URLs
+	urls := h.web.pin.moved(h.cfg.URLs, addrOf(ip))
 	if len(urls) == 0 {
 		urls = []string{cmp.Or(h.preparedURL(), urlOf(ip, h.web.listening.Port))}
 	}
@@ -103,6 +128,6 @@ func (h *Host) useAddress(ip net.IP) {
 		return
 	}
 	id := h.Identity()
-	server := discovery.Instance{Service: discovery.Servers, Site: id.Site, Key: id.Cert.Key, IP: h.web.listening.IP, Port: h.web.listening.Port}
+	server := discovery.Instance{Service: discovery.Servers, Site: id.Site, Key: id.Cert.Key, IP: h.web.port.Addr().(*net.TCPAddr).IP, Port: h.web.listening.Port}
 	h.web.unannounce = discovery.Announce(server, h.cfg.Log)
 }

@@ -19,6 +19,10 @@ func WithCaller(ctx context.Context, name string) context.Context {
 
 // forCaller runs f on behalf of a context's caller.
 func forCaller(ctx context.Context, f func(*server.Server)) func(*server.Server) {
+	return func(s *server.Server) { s.OnBehalfOf(callerOf(ctx), f) }
+}
+
+func callerOf(ctx context.Context) string {
 	name, _ := ctx.Value(callerKey{}).(string)
-	return func(s *server.Server) { s.OnBehalfOf(cmp.Or(name, commandLine), f) }
+	return cmp.Or(name, commandLine)
 }

@@ -16,6 +16,7 @@ type watchedStore struct {
 	began  atomic.Pointer[time.Time] // of the sync under way, if there is one
 	failed atomic.Pointer[error]
 	reads  readFailures
+	syncs  syncTimes
 	queued atomic.Int64 // the bytes that have been put and not synced
 }
 
@@ -38,11 +39,13 @@ func (s *watchedStore) Get(key string) ([]byte, error) {
 func (s *watchedStore) behind() bool { return s.queued.Load() > mostQueued }
 
 func (s *watchedStore) Sync() error {
-	s.began.Store(new(time.Now()))
+	began := time.Now()
+	s.began.Store(&began)
 	queued := s.queued.Load()
 	err := s.Store.Sync()
 	if err == nil {
 		s.queued.Add(-queued)
+		s.syncs.note(queued, time.Since(began), time.Now())
 	}
 	s.failed.Store(&err)
 	s.began.Store(nil)

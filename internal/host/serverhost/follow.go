@@ -2,7 +2,6 @@ package serverhost
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -24,21 +23,30 @@ const (
 	silence = 3 * time.Second
 	// silenceJitter keeps two spares from taking over together.
 	silenceJitter = 700 * time.Millisecond
+	// longestLook is the most silence that a spare counts from one look to the next.
+	longestLook = 500 * time.Millisecond
 )
 
 // follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it is time to take
-// over: the leader has gone silent or is revoked, or more phones are stranded here than it has.
+// over: the leader has gone silent, is revoked or has a far slower disk, or more phones are stranded here than it has.
 func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err error) {
 	patience := silence + rand.N(silenceJitter)
+	watch := silenceWatch{looked: time.Now()}
 	err = h.mirrorUntil(ctx, leader, func(r role, heard *pulse) bool {
-		since := time.Now().Add(-patience)
-		standing, led := h.ledSince(r.mirror, leader, since)
+		now := time.Now()
+		sighting, led := h.ledSince(r.mirror, leader, now.Add(-patience))
+		standing := sighting.Standing
 		if h.peers.DisownedAt(leader) {
 			h.cfg.Log.Warn("the other server has been revoked; taking over", "peer", leader)
 			return true
 		}
-		if !led && !heard.since(since) {
+		if watch.look(now, sighting.At, *heard.last.Load()) > patience {
 			h.cfg.Log.Warn("the other server has gone silent; taking over", "peer", leader)
+			return true
+		}
+		if led && h.Fault() == nil && h.relief.begin(standing, &h.store.syncs, time.Now()) {
+			h.cfg.Log.Warn("the other server's disk is very slow; taking over", "peer", leader, "sync_ms", standing.CrawlMS)
+			stranded = true // its phones need as long to come here
 			return true
 		}
 		stranded = led && r.callers.stranded(time.Now()) > standing.Phones
@@ -50,21 +58,38 @@ func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err er
 	return stranded, err
 }
 
+// A silenceWatch counts only the silence that its spare was listening to. One that has itself stood still, or whose whole
+// machine has, could have heard nothing meanwhile.
+type silenceWatch struct {
+	looked time.Time
+	silent time.Duration
+}
+
+// look gives the length of the silence, from the times at which the leader was last heard in each way.
+func (w *silenceWatch) look(now time.Time, heard ...time.Time) time.Duration {
+	w.silent += min(now.Sub(w.looked), longestLook)
+	w.looked = now
+	for _, at := range heard {
+		w.silent = min(w.silent, now.Sub(at))
+	}
+	return w.silent
+}
+
 // copyOnly follows whichever server leads, and returns when another does. While none does, it waits.
 func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
 	addresses := slices.DeleteFunc(slices.Concat(h.cfg.Peers, known.Addresses()), func(url string) bool { return url == h.URL() })
-	if len(addresses) == 0 {
-		return errors.New("a mirror needs --peer, the address of the server to copy")
-	}
-	following := addresses[0]
+	following := append(addresses, anyCaller)[0]
 	if leader, ok := h.outrankedBy(peer.Standing{}); ok {
 		following = leader.Address
 	}
 	rest := h.restWhileLinked()
 	defer h.resting.Store(false)
-	return h.mirrorUntil(ctx, following, func(r role, _ *pulse) (moved bool) {
+	return h.mirrorUntil(ctx, following, func(r role, heard *pulse) (moved bool) {
 		rest(r.mirror)
-		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led {
+		if r.mirror.Status().Online {
+			h.noteContact(*heard.last.Load())
+		}
+		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led && !h.callsIn.wasCalled() {
 			_, moved = h.outrankedBy(peer.Standing{})
 		}
 		return moved
@@ -77,14 +102,16 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
+	dial := transport.Dialer(h.cfg.Dialer.Dial)
 	if h.cfg.Mirror {
 		engine.SaveData()
+		dial = h.callsIn.or(dial)
 	}
 	h.cfg.Log.Info("this server is a spare", "following", leader)
 	var heard pulse
 	heard.beat()
 	mirror := phonehost.Start(engine, phonehost.Config{
-		Store: h.store, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(h.cfg.Dialer.Dial),
+		Store: h.store, Clock: h.cfg.Clock, Log: h.cfg.Log, Dial: heard.tap(dial),
 		Addresses: []string{leader}, Skip: func(url string) bool { return url != leader },
 	})
 	spare := role{mirror: mirror, following: leader, callers: &callers{}}
@@ -99,17 +126,17 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 }
 
 // ledSince reports whether the server at leader has said since t that it is leading, and may be believed.
-func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (standing peer.Standing, led bool) {
+func (h *Host) ledSince(mirror *phonehost.Host, leader string, t time.Time) (sighting peer.Sighting, led bool) {
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		h.watchAll(p.Roster())
 		h.heed(p.Roster())
 	})
 	for _, s := range h.peers.Since(t) {
 		if s.Address == leader && s.Leading {
-			return s.Standing, true
+			return s, true
 		}
 	}
-	return standing, false
+	return sighting, false
 }
 
 func copyOf(mirror *phonehost.Host) *Copy {
@@ -131,8 +158,6 @@ func copyOf(mirror *phonehost.Host) *Copy {
 type pulse struct{ last atomic.Pointer[time.Time] }
 
 func (p *pulse) beat() { p.last.Store(new(time.Now())) }
-
-func (p *pulse) since(t time.Time) bool { return p.last.Load().After(t) }
 
 func (p *pulse) tap(dial transport.Dialer) transport.Dialer {
 	return func(ctx context.Context, url string) (transport.Link, error) {

@@ -47,12 +47,20 @@ type Config struct {
 	Peers  []string // other servers, beyond those on the roster
 	// Mirror makes a server that only copies the leader, and never takes over.
 	Mirror bool
+	// SiteLost has the server begin to take the place of a lost site, unless it is doing so already.
+	SiteLost bool
+	// Machine is what this one calls itself to the site's other servers.
+	Machine string
 	// Trial keeps a standby from taking over, while it is being prepared.
-	Trial   bool
-	MDNS    bool
-	Copy    string // a folder, which may come and go, for a continuous encrypted copy
-	Card    []byte // if set, it goes beside the copy, with this program
-	Release string // the program's version
+	Trial bool
+	MDNS  bool
+	// CallPhones has the server call each address of its subnet while phones may not know its own. It brings native phones
+	// back where multicast is blocked. It is off by default, since on a borrowed network it looks like a scan, and should be
+	// turned on when such phones do not find a server that has moved. See journal/a-new-router.md.
+	CallPhones bool
+	Copy       string // a folder, which may come and go, for a continuous encrypted copy
+	Card       []byte // if set, it goes beside the copy, with this program
+	Release    string // the program's version
 	// Server has the deciding code's settings. The host fills in Identity, New, Addresses, Workers and Random.
 	Server server.Config
 	// Mount returns the handler for every path but those of links and peers.
@@ -61,10 +69,15 @@ type Config struct {
 	Clock   clock.Source
 	Dialer  link.Dialer // reaches other servers
 	Disk    diskstore.Options
+	// PauseAfter is how long the process may stand still before the server ends its term. Leave it zero wherever a spare
+	// could take over. It is for tests that share one busy process with their server.
+	PauseAfter time.Duration
 	// DiskSpace gives the bytes that are free in a folder, and in all. By default it asks the system.
 	DiskSpace func(dir string) (free, total uint64)
 	// Interfaces lists the machine's addresses. By default it asks the system.
 	Interfaces func() ([]net.Addr, error)
+	// FindServers searches once for the site's servers. By default it asks by multicast DNS, if MDNS is set.
+	FindServers func(context.Context) []string
 	// Listening, if set, is told the address once the port is taken.
 	Listening func(address string)
 	// Opened, if set, is given the deciding code each time that this server comes to lead, before any input.
@@ -103,14 +116,20 @@ type Host struct {
 	store      *watchedStore
 	web        *web
 	urls       atomic.Pointer[[]string] // given to phones
+	network    network
 	peers      *peer.Watcher
 	usb        *usbcopy.Keeper // nil without Config.Copy
 	root       trust.Secret    // the kit's, if it was given, until the copy has been read
 	prepared   *folder.Standby // nil unless the folder was prepared as a standby
 	waiting    atomic.Bool     // it is one still, and has not been called
 	resting    atomic.Bool     // it is a mirror, and has no need to ask other servers anything
-	tookOver   time.Time       // when it last did, as a spare or a standby
+	relief     relief
+	tookOver   time.Time // when it last did, as a spare or a standby
 	protection atomic.Pointer[Protection]
+	loss       atomic.Pointer[folder.SiteLoss]
+	callsOut   mirrorCalls   // a leader's
+	callsIn    incomingCalls // a mirror's
+	contact    contactWatch  // a mirror's
 	rehearsals rehearsals
 	restarting context.Context // ended by restart, whose cause is a NewKit
 	restart    context.CancelCauseFunc
@@ -144,12 +163,20 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	if cfg.Kit != nil {
-		h.root = cfg.Kit.Root()
+		h.root, h.network.byKit = cfg.Kit.Root(), cfg.Kit.Network
 	}
+	h.network.calling.Store(cfg.CallPhones)
 	h.cfg.Kit = nil
 	h.openRehearsals()
-	h.prepared = folder.LoadStandby(cfg.Dir)
-	if h.lock, err = newLock(h.folder, h.prepared != nil && !cfg.Mirror); err != nil {
+	h.callsIn.waiting = make(chan transport.Link, 1)
+	h.contact.began, h.contact.last = h.wall(), folder.LastContact(cfg.Dir)
+	if err := h.loadSiteLoss(); err != nil {
+		return nil, errors.Join(err, h.folder.Close())
+	}
+	if h.SiteLoss().Stage == folder.NotLost {
+		h.prepared = folder.LoadStandby(cfg.Dir)
+	}
+	if h.lock, err = newLock(h.folder, h.prepared != nil && !h.cfg.Mirror); err != nil {
 		return nil, errors.Join(err, h.folder.Close())
 	}
 	if err := h.listen(); err != nil {
@@ -173,7 +200,7 @@ func (h *Host) useDisk() {
 	h.waiting.Store(h.standsBy())
 	h.peers = peer.NewWatcher(peer.Config{
 		Identity: h.folder.Identity.Server, URL: h.URL, Standing: h.standing, Standby: h.waiting.Load, Dialer: h.cfg.Dialer, Log: h.cfg.Log,
-		Mirror: h.cfg.Mirror, AtRest: h.resting.Load,
+		Machine: h.cfg.Machine, Mirror: h.cfg.Mirror, AtRest: h.resting.Load,
 	})
 	close(h.lock.opened)
 }
@@ -185,6 +212,10 @@ func (h *Host) Run(ctx context.Context) error {
 	following, stopFollowing := context.WithCancel(ctx)
 	var follower sync.WaitGroup
 	follower.Go(func() { h.followAddress(following) })
+	follower.Go(func() { h.callPhones(following) })
+	if h.cfg.Mirror {
+		follower.Go(func() { h.watchContact(following) })
+	}
 	err := h.fetchKey(ctx)
 	if !h.Locked() {
 		err = h.runUnlocked(ctx)
@@ -274,4 +305,7 @@ func (h *Host) Now() clock.Now { return h.cfg.Clock() }
 func (h *Host) URL() string { return (*h.urls.Load())[0] }
 
 // Address is where the server is listening.
-func (h *Host) Address() string { return h.web.listening.String() }
+func (h *Host) Address() string { return h.web.port.Addr().String() }
+
+// NamedURLs is Config.URLs, as they stand after any change of the machine's address.
+func (h *Host) NamedURLs() []string { return (*h.urls.Load())[:len(h.cfg.URLs)] }

@@ -49,16 +49,18 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-// A faultyDisk can be made to hang in Sync, or to fail it.
+// A faultyDisk can be made to hang in Sync, to be slow in it, or to fail it.
 type faultyDisk struct {
 	store.Store
 	hang sync.RWMutex
 	full atomic.Bool
+	slow atomic.Int64 // nanoseconds
 }
 
 func (d *faultyDisk) Sync() error {
 	d.hang.RLock()
 	defer d.hang.RUnlock()
+	time.Sleep(time.Duration(d.slow.Load()))
 	if d.full.Load() {
 		return errors.New("no space left on device")
 	}

@@ -53,7 +53,7 @@ func (h *Host) reviewKey(ctx context.Context) error {
 		allowed := h.leadersLock()
 		current.withRoster(func(known *roster.Roster) { wanted, toBar = h.nextLock(allowed, known), known.Barred() })
 	case h.waiting.Load():
-		wanted = max(wanted, h.leadersLock())
+		wanted = max(wanted, h.standbysLock())
 		if leader, _ := h.leaderSince(fresh); leader.Kit == h.Identity().Cert.Lineage {
 			toBar = leader.Barred
 		}
@@ -85,6 +85,19 @@ func (h *Host) leadersLock() unlock.Lock {
 		return min(leader.Lock, unlock.EveryKit)
 	}
 	return min(leader.Lock, unlock.OwnKit)
+}
+
+// standbysLock is leadersLock, but it does not wait for the leader's own disk to be locked. A standby is about to be put
+// away, and has no use for its key until a phone comes, which brings it.
+func (h *Host) standbysLock() unlock.Lock {
+	_, led := h.leaderSince(fresh)
+	switch lock := h.leadersLock(); {
+	case !led || lock != unlock.Open:
+		return lock
+	case h.Identity().Cert.Lineage != "": // phones may have only an earlier kit's secret
+		return unlock.EveryKit
+	}
+	return unlock.OwnKit
 }
 
 // standbyLockWarning is empty unless a standby was put away before its disk could be fully locked.
@@ -127,6 +140,9 @@ func hasNoPhones(known *roster.Roster) bool {
 func (h *Host) giveKey(ctx context.Context, request unlock.Request) (answer []byte, err error) {
 	if h.Locked() {
 		return nil, ErrLocked
+	}
+	if h.mayBeSeized(request.Cert.Key) {
+		return nil, errMayBeSeized
 	}
 	var informed, revoked bool
 	err = h.WithRoster(ctx, func(known *roster.Roster, _ time.Time) {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -32,14 +33,22 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
+	h.setDoor(s)
 	if h.cfg.Opened != nil {
 		h.cfg.Opened(s)
 	}
 	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn}
+	ties.pauseAfter = h.cfg.PauseAfter
 	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, ties, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()
 	defer h.setRole(role{})
+	looking, stopLooking := context.WithCancel(ctx)
+	var looker sync.WaitGroup
+	looker.Go(func() { h.lookForOthers(looking, c) })
+	looker.Go(func() { h.callMirrors(looking, c) })
+	defer looker.Wait()
+	defer stopLooking()
 
 	progress := progressLog{log: h.cfg.Log, began: time.Now()}
 	var protectionAt time.Time
@@ -54,14 +63,14 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 		_ = c.peek(ctx, func(s *server.Server) { // if it is stuck, nothing changes
 			term = s.Term()
 			h.heed(s.Roster())
-			leader, outranked = h.outrankedBy(c.standing())
+			leader, outranked = h.outrankedBy(h.leadersStanding(c))
 			s.MoveTo(*h.urls.Load())
 			h.shareAddresses(s)
 			progress.logOtherRelease(c.callers.warning(time.Now()))
 			progress.review(s, int(c.lastConn)-len(c.links))
 		})
 		if outranked && (!stranded || time.Since(progress.began) > strandedFor) {
-			h.cfg.Log.Warn("another server has more phones, or a higher term; handing over", "peer", leader.Address, "phones", leader.Phones, "term", leader.Term)
+			h.cfg.Log.Warn("another server has more phones, a higher term or a far quicker disk; handing over", "peer", leader.Address, "phones", leader.Phones, "term", leader.Term)
 			return nil
 		}
 		cfg.New = cfg.New && (term == 0 || h.found(ctx, c) != nil)
@@ -88,7 +97,14 @@ func (h *Host) found(ctx context.Context, c *core) error {
 func (h *Host) shareAddresses(s *server.Server) {
 	h.peers.Watch(s.Roster().Addresses()...)
 	h.peers.Watch(s.Roster().StandbyAddresses()...)
+	s.DescribeServer(s.Key(), h.cfg.Machine, false)
+	for _, seen := range h.peers.Since(time.Time{}) { // a mirror is seldom asked
+		s.DescribeServer(seen.Key, seen.Machine, seen.Mirror)
+	}
 	for _, seen := range h.peers.Since(time.Now().Add(-fresh)) {
+		if h.mayBeSeized(seen.Key) {
+			continue
+		}
 		if seen.Standby {
 			if seen.URL == seen.Address {
 				s.MeetStandby(seen.Cert, seen.URL, seen.Protocol, seen.Lock, seen.Barred, true)
@@ -109,7 +125,7 @@ func (h *Host) standing(ctx context.Context, caller peer.Claim) peer.Standing {
 	current, _ := h.currentRole()
 	var standing peer.Standing
 	answer := func(s *server.Server) {
-		standing = current.core.standing()
+		standing = h.leadersStanding(current.core)
 		standing.Lock = h.folder.Lock()
 		if caller.Key != (trust.Key{}) && s.Roster().Refuses(trust.Cert{Key: caller.Key, Lineage: caller.Kit}) {
 			standing.Verdict = string(server.StandbyRevoked)

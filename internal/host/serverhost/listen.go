@@ -2,7 +2,6 @@ package serverhost
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/host/lan"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/storage/kit"
@@ -26,7 +26,9 @@ const (
 
 // web is the server's one listener, and its announcement.
 type web struct {
-	listening  *net.TCPAddr
+	port       *port
+	listening  *net.TCPAddr // where it began
+	pin        pin
 	ip         net.IP // at which others reach it
 	server     *http.Server
 	limit      *connectionLimit
@@ -46,12 +48,13 @@ func (w *web) stopAnnouncing() {
 }
 
 func (h *Host) listen() error {
-	listener, err := net.Listen("tcp", h.cfg.Listen)
+	listener, err := openPort(h.cfg.Listen)
 	if err != nil {
-		return fmt.Errorf("cannot listen on %q: %w", h.cfg.Listen, err)
+		return err
 	}
-	h.web = &web{listening: listener.Addr().(*net.TCPAddr), limit: limitConnections(listener, openFileLimit(), h.cfg.Log)}
-	h.useAddress(reachableIP(h.web.listening.IP, h.cfg.Interfaces, nil))
+	h.web = &web{port: listener, listening: listener.Addr().(*net.TCPAddr), limit: limitConnections(listener, openFileLimit(), h.cfg.Log)}
+	h.web.pin = pinOf(h.web.listening, h.cfg.URLs, lan.Adapters())
+	h.useAddress(h.machineIP())
 	leaves, err := h.leaves()
 	if err != nil {
 		h.web.stopAnnouncing()
@@ -71,7 +74,7 @@ func (h *Host) listen() error {
 }
 
 func (h *Host) leaves() (*kit.Leaves, error) {
-	var hosts []string
+	var hosts []string // those that the operator has named come first
 	for _, address := range *h.urls.Load() {
 		u, err := url.Parse(address)
 		if err != nil {
@@ -79,7 +82,9 @@ func (h *Host) leaves() (*kit.Leaves, error) {
 		}
 		hosts = append(hosts, u.Hostname())
 	}
-	leaves, err := h.folder.Public.Leaves(hosts, h.believedTime)
+	// A leaf gains the address that its client reached, so it need not list the machine's own. That can differ at the next
+	// start, and a browser that has gone past its warning accepts only the leaf that it saw then.
+	leaves, err := h.folder.Public.Leaves(hosts[:len(h.cfg.URLs)], h.believedTime)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +116,7 @@ func (h *Host) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+link.Path, h.acceptLink)
 	mux.HandleFunc("POST "+peer.Path, h.answerPeer)
+	mux.HandleFunc("GET "+peer.CallPath, h.acceptCall)
 	mux.Handle("POST "+peer.KeyPath, peer.KeyHandler(h.giveKey))
 	if h.cfg.Mount != nil {
 		mux.Handle("/", h.cfg.Mount(h))

@@ -215,7 +215,7 @@ func (h *Host) askPhone(conn transport.Link) {
 		return
 	}
 	// A phone of another release is asked too, since a browser gets its update only from a server that has its key.
-	if hello.Version >= wire.UnlocksSince && h.Locked() && h.takeKeyFrom(conn) != nil {
+	if hello.Version >= wire.UnlocksSince && h.Locked() && h.takeKeyFrom(conn, "a phone") != nil {
 		return
 	}
 	if current, err := h.awaitRole(ctx, func(r role) bool { return r != role{} }); err == nil && current.core != nil && keep() {
@@ -223,7 +223,7 @@ func (h *Host) askPhone(conn transport.Link) {
 	}
 }
 
-func (h *Host) takeKeyFrom(conn transport.Link) error {
+func (h *Host) takeKeyFrom(conn transport.Link, giver string) error {
 	if err := conn.Write(wire.Encode(&wire.AskKey{Request: h.lock.question.Request})); err != nil {
 		return err
 	}
@@ -231,5 +231,5 @@ func (h *Host) takeKeyFrom(conn transport.Link) error {
 	if err != nil {
 		return err
 	}
-	return h.unlockWithAnswer(given.Answer, "a phone")
+	return h.unlockWithAnswer(given.Answer, giver)
 }

@@ -3,12 +3,15 @@ package serverhost
 import (
 	"cmp"
 	"context"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/report"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
@@ -53,9 +56,39 @@ func (h *Host) restWhileLinked() func(*phonehost.Host) {
 // A MirrorCopy is a mirror's records at one moment, with the leader's last word on them.
 type MirrorCopy struct {
 	*Stopped
-	Leaders   *wire.SiteStanding // nil if the mirror has never been told
-	Online    bool               // it has a link to the leader
-	Connected bool               // the leader answered just before the copy was read
+	host   *Host
+	mirror *phonehost.Host
+	logged *atomic.Bool // since the last flush
+}
+
+// Do returns once whatever f has put in the access log is on the mirror's disk. Nothing else that f does is kept.
+func (c MirrorCopy) Do(ctx context.Context, f func(*server.Server)) error {
+	if err := c.Peek(ctx, f); err != nil || !c.logged.Swap(false) {
+		return err
+	}
+	return c.host.flushCopy(ctx, c.mirror)
+}
+
+// Peek is Do without the wait for the disk.
+func (c MirrorCopy) Peek(ctx context.Context, f func(*server.Server)) error {
+	return c.Stopped.Do(ctx, forCaller(ctx, f))
+}
+
+func (c MirrorCopy) log(e access.Entry, routine bool) {
+	e.Detail = strings.TrimPrefix(e.Detail+", at a mirror", ", ")
+	c.mirror.Do(func(p *phone.Phone, _ clock.Now) { p.LogAtMirror(e, routine) })
+	c.logged.Store(true)
+}
+
+// LogReadingOfCopy puts in the access log that a context's caller has read something other than a chart at a mirror.
+func (h *Host) LogReadingOfCopy(ctx context.Context, action access.Action, detail string) error {
+	current, err := h.awaitRole(ctx, func(r role) bool { return r.mirror != nil })
+	if err != nil {
+		return err
+	}
+	entry := access.Entry{Time: h.wall().Unix(), Actor: access.Actor{Name: callerOf(ctx), Verified: true}, Action: action, Detail: detail}
+	MirrorCopy{mirror: current.mirror, logged: new(atomic.Bool)}.log(entry, true)
+	return h.flushCopy(ctx, current.mirror)
 }
 
 // ReadCopy brings a mirror up to date if it can, and has use read what it then holds.
@@ -69,14 +102,14 @@ func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
 	if err != nil {
 		return err
 	}
-	var held MirrorCopy
+	var site report.Mirrored
 	current.mirror.SyncNow()
-	for began := time.Now(); !held.Connected && current.mirror.Status().Online && time.Since(began) < freshCopyWithin && wake.After(ctx, reviewEvery); {
-		current.mirror.Do(func(p *phone.Phone, _ clock.Now) { held.Connected = p.Synced() })
+	for began := time.Now(); !site.Connected && current.mirror.Status().Online && time.Since(began) < freshCopyWithin && wake.After(ctx, reviewEvery); {
+		current.mirror.Do(func(p *phone.Phone, _ clock.Now) { site.Connected = p.Synced() })
 	}
 	current.mirror.Do(func(p *phone.Phone, _ clock.Now) {
-		held.Leaders, _ = p.SiteStanding()
-		held.Online = p.Status().Online
+		site.Told, _ = p.SiteStanding()
+		site.Online = p.Status().Online
 	})
 	if err := h.flushCopy(ctx, current.mirror); err != nil {
 		return err
@@ -86,7 +119,9 @@ func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {
 		return err
 	}
 	defer f.Close()
-	held.Stopped, err = decode(ctx, f, h.folder.FileCache, h.folder.Summaries, h.cfg.Server.Care)
+	held := MirrorCopy{host: h, mirror: current.mirror, logged: new(atomic.Bool)}
+	cfg := server.Config{Care: h.cfg.Server.Care, Mirrored: &site, LogElsewhere: held.log}
+	held.Stopped, err = decode(ctx, f, h.folder.FileCache, h.folder.Summaries, cfg)
 	if err != nil {
 		return err
 	}

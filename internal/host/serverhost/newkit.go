@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"lifeboat/internal/core/report"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/storage/kit"
@@ -16,12 +16,21 @@ import (
 
 // A NewKit ends Run when the server is to take up a later kit. Its caller must then open the folder again, with that kit.
 // Every part of a host has the old identity, so they all start afresh, as at any restart.
-type NewKit struct{ Kit *kit.Kit }
+type NewKit struct {
+	Kit *kit.Kit
+	// NewRole is set if the kit is the same, and it is the server's part that changes.
+	NewRole bool
+}
 
-func (NewKit) Error() string { return "the server is starting again with its new kit" }
+func (n NewKit) Error() string {
+	if n.NewRole {
+		return "the server is starting again in its new role"
+	}
+	return "the server is starting again with its new kit"
+}
 
 // TakeUpKit has Run end with NewKit.
-func (h *Host) TakeUpKit(k *kit.Kit) { h.restart(NewKit{k}) }
+func (h *Host) TakeUpKit(k *kit.Kit) { h.restart(NewKit{Kit: k}) }
 
 // checkKitByRoster is a folder.KitCheck.
 func checkKitByRoster(records store.Store, k *kit.Kit) error {

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/usbcopy"
 	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/storage/durable"
 )
 
 const (
@@ -31,8 +32,11 @@ type Protection struct {
 	// The server's own disk. Both are zero if the system will not say.
 	DiskFree  uint64 `json:"disk_free_bytes,omitempty"`
 	DiskTotal uint64 `json:"disk_total_bytes,omitempty"`
+	// Moved is set while some phones may not know the server's address.
+	Moved *Move `json:"moved,omitempty"`
 
 	troubles wire.Troubles
+	blank    bool // no phone has brought the roster
 }
 
 func (p *Protection) warn(trouble wire.Troubles, format string, args ...any) {
@@ -109,6 +113,8 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 			g.aloneSince = s.Time().Add(-time.Since(alone)) // by the site's clock, as a standby's try is
 		}
 		protection := g.judge()
+		protection.Moved, protection.blank = h.moveOf(s), s.Roster().Length() == 0
+		h.keepWiFi(s)
 		for _, warning := range []string{unbarredWarning(s.Roster()), clockWarning(s), c.callers.warning(time.Now()), h.web.limit.warning()} {
 			if warning != "" {
 				protection.Warnings = slices.Insert(protection.Warnings, 0, warning)
@@ -116,6 +122,9 @@ func (h *Host) reviewProtection(ctx context.Context, c *core, waitingFor string)
 		}
 		if !g.rebuilding {
 			protection.Warnings = append(h.kitWarnings(s.KitStatus()), protection.Warnings...)
+		}
+		if h.SiteLoss().Unfinished() {
+			protection.Warnings = slices.Insert(protection.Warnings, 0, unfinishedLoss)
 		}
 		if waitingFor != "" {
 			protection.Warnings = slices.Insert(protection.Warnings, 0, "This server has no records, since "+waitingFor+".")
@@ -149,7 +158,7 @@ func (h *Host) diskSpace() (free, total uint64) {
 	if h.cfg.DiskSpace != nil {
 		return h.cfg.DiskSpace(h.Dir())
 	}
-	return diskSpace(h.Dir())
+	return durable.Space(h.Dir())
 }
 
 // room is the free bytes beyond those that a day's work needs. It is nil if the system will not say.

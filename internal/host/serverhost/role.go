@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"lifeboat/internal/host/usbcopy"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
 )
 
@@ -74,6 +77,9 @@ func (h *Host) takeRoles(ctx context.Context, startCopy func()) error {
 
 // outrankedBy finds the server that ranks highest above a standing. Only that server's own recent word counts.
 func (h *Host) outrankedBy(own peer.Standing) (best peer.Sighting, ok bool) {
+	if h.SiteLoss().Unfinished() {
+		return best, false
+	}
 	for _, s := range h.peers.Since(time.Now().Add(-fresh)) {
 		if s.Leading && s.Kit != h.Identity().Cert.Lineage { // it is of a later kit, and so would never follow this one
 			return s, true
@@ -137,6 +143,9 @@ func (h *Host) awaitCore(ctx context.Context) (*core, error) {
 var errStandbyRefusal = fmt.Errorf("%w; it has no records until it takes over", ErrStandby)
 
 func spareRefusal(following string) error {
+	if following == "" || following == anyCaller {
+		return fmt.Errorf("%w; ask the site's own server", ErrSpare)
+	}
 	return fmt.Errorf("%w; ask the one that it follows, at %s", ErrSpare, following)
 }
 
@@ -153,7 +162,11 @@ func (r Role) Refusal() error {
 
 // A Role says what part a server is playing.
 type Role struct {
-	Spare bool `json:"spare"`
+	// URL is the address that phones are given.
+	URL string `json:"url,omitempty"`
+	// CallsPhones is Config.CallPhones.
+	CallsPhones bool `json:"calls_phones,omitempty"`
+	Spare       bool `json:"spare"`
 	// Mirror is true of a spare that only copies.
 	Mirror bool `json:"mirror,omitempty"`
 	// Revoked is true if another server of the site has said that this one is. Phones then refuse it.
@@ -168,14 +181,22 @@ type Role struct {
 	OldKitOpensDisk bool `json:"old_kit_opens_disk,omitempty"`
 	// BarredPhones counts the revoked phones that the disk is locked against.
 	BarredPhones int `json:"barred_phones,omitempty"`
+	// SiteLost is how far the server has come in taking the place of a lost site, if it has begun to.
+	SiteLost folder.LossStage `json:"site_lost,omitempty"`
 	// Stopped is true if no server is running, and its folder was read instead.
 	Stopped bool `json:"stopped,omitempty"`
 	// Following is the address of the server that a spare copies.
 	Following string `json:"following,omitempty"`
+	// Site is a mirror's last contact with its site.
+	Site *SiteContact `json:"site,omitempty"`
+	// Calls are a leader's, to the mirrors that it has been given addresses for.
+	Calls []MirrorCall `json:"mirror_calls,omitempty"`
 	// Copy is the state of a spare's copy.
 	Copy *Copy `json:"copy,omitempty"`
 	// Spares are the addresses of the servers that stand by for this one, and can write to their disks.
 	Spares []string `json:"spares,omitempty"`
+	// SpareKeys are those servers' keys.
+	SpareKeys []trust.Key `json:"-"`
 	// StandbysOn are the addresses of the standbys that are switched on.
 	StandbysOn []string `json:"standbys_on,omitempty"`
 	DiskError  string   `json:"disk_error,omitempty"`
@@ -196,11 +217,26 @@ type Copy struct {
 
 // Role says what part the server is playing now.
 func (h *Host) Role() Role {
+	r := h.part()
+	r.Site, r.Calls = h.siteContact(), h.callsOut.status()
+	if warning := r.Site.Warning(); warning != "" {
+		r.Warnings = append([]string{warning}, r.Warnings...)
+	}
+	r.URL, r.CallsPhones = h.URL(), h.network.calling.Load()
+	r.Moved = cmp.Or(r.Moved, h.standbysMove(r.Standby))
+	if warning := h.network.warning(); warning != "" {
+		r.Warnings = append([]string{warning}, r.Warnings...)
+	}
+	return r
+}
+
+func (h *Host) part() Role {
 	if h.Locked() {
 		return h.lockedRole()
 	}
 	current, _ := h.currentRole()
 	r := Role{Mirror: h.cfg.Mirror, Revoked: h.toldRevoked(), USB: h.copyStatus(), KeyOnDisk: h.folder.KeyOnDisk()}
+	r.SiteLost = h.SiteLoss().Stage
 	r.OldKitOpensDisk = h.earlierKitOpensDisk()
 	_, barred := h.folder.LockAndBarred()
 	r.BarredPhones = len(barred)
@@ -215,7 +251,9 @@ func (h *Host) Role() Role {
 	}
 	if current.mirror != nil {
 		r.Spare = true
-		r.Following = current.following
+		if current.following != anyCaller {
+			r.Following = current.following
+		}
 		r.Copy = &Copy{}
 		if !errors.Is(fault, ErrStuck) {
 			r.Copy = copyOf(current.mirror)
@@ -230,6 +268,7 @@ func (h *Host) Role() Role {
 			r.StandbysOn = append(r.StandbysOn, s.URL)
 		} else if isSpare(s) {
 			r.Spares = append(r.Spares, s.URL)
+			r.SpareKeys = append(r.SpareKeys, s.Key)
 		}
 	}
 	return r

@@ -208,6 +208,33 @@ func TestAPauseIsNoticedOnce(t *testing.T) {
 	}
 }
 
+func TestASpareCountsOnlyTheSilenceThatItListenedTo(t *testing.T) {
+	var never time.Time
+	heard := time.Now()
+	now, watch := heard, silenceWatch{looked: heard}
+	looksUntilSilent := func(gap time.Duration) (looks int) {
+		for silent := time.Duration(0); silent <= silence; looks++ {
+			now = now.Add(gap)
+			silent = watch.look(now, never, heard)
+		}
+		return looks
+	}
+	if looks := looksUntilSilent(reviewEvery); looks != 31 {
+		t.Errorf("a spare that runs would take over at look %d", looks)
+	}
+	heard, now = now, now.Add(time.Minute)
+	watch.look(heard, never, heard)
+	if silent := watch.look(now, never, heard); silence-silent < lookAgain {
+		t.Errorf("a spare that has just woken counts %v, which leaves it no time to ask who leads", silent)
+	}
+	if silent := watch.look(now, now, heard); silent != 0 {
+		t.Errorf("after an answer it counts %v", silent)
+	}
+	if looks := looksUntilSilent(time.Minute); looks != 7 {
+		t.Errorf("a spare that keeps pausing would take over at look %d", looks)
+	}
+}
+
 // A spare asks its leader twice a second, pings it, and syncs every three seconds, so it is never silent for this long.
 func TestAnIdleMirrorFallsSilentAndStillGetsEachWrite(t *testing.T) {
 	t.Parallel()

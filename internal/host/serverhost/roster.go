@@ -77,7 +77,9 @@ func (h *Host) heed(known *roster.Roster) {
 // toldRevoked reports whether a leader has said that this server is revoked. The roster cannot say so, since a revoked
 // server is sent none. That word is not the kit's, so it never stops the server from taking phones.
 func (h *Host) toldRevoked() bool {
-	return slices.ContainsFunc(h.peers.Since(time.Time{}), func(s peer.Sighting) bool { return s.Verdict == string(server.StandbyRevoked) })
+	return slices.ContainsFunc(h.peers.Since(time.Time{}), func(s peer.Sighting) bool {
+		return s.Verdict == string(server.StandbyRevoked) && !h.mayBeSeized(s.Key)
+	})
 }
 
 // Shunned reports whether another server has said that this one is revoked, and no phone shows otherwise by talking to it.

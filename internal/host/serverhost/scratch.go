@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/storage/durable"
 )
 
 const (
@@ -71,7 +72,7 @@ func (h *Host) rehearsePart(ctx context.Context, live *core, of event.Spans, res
 // fetch returns once the scratch server has all that it can get, and every phone has finished its audit.
 func (r *scratchRebuild) fetch(ctx context.Context, dir string) (got server.Rehearsed, _ error) {
 	for worked := time.Now(); wake.After(ctx, watchScratchEvery); {
-		if free, total := diskSpace(dir); free < min(leastFree, total/10) {
+		if free, total := durable.Space(dir); free < min(leastFree, total/10) {
 			return got, errNoRoom
 		}
 		if err := r.invite(ctx); err != nil {

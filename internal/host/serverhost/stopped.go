@@ -33,7 +33,7 @@ func ReadStopped(dir string, keys folder.KeySource, care census.Care) (*Stopped,
 	}
 	pages := diskstore.NewOverlay(f.FileCache) // a spare's folder has no decoded page, and they would not all fit in memory
 	closeAll := func() error { return errors.Join(pages.Close(), f.Close()) }
-	s, err := decode(context.Background(), f, pages, readOnlyFileCache{f.Summaries}, care)
+	s, err := decode(context.Background(), f, pages, readOnlyFileCache{f.Summaries}, server.Config{Care: care})
 	if err != nil {
 		return nil, errors.Join(err, closeAll())
 	}
@@ -41,9 +41,9 @@ func ReadStopped(dir string, keys folder.KeySource, care census.Care) (*Stopped,
 	return s, nil
 }
 
-func decode(ctx context.Context, f *folder.Server, pages, summaries store.FileCache, care census.Care) (*Stopped, error) {
+func decode(ctx context.Context, f *folder.Server, pages, summaries store.FileCache, cfg server.Config) (*Stopped, error) {
 	now := clock.System()() // time stands still, so the wait before a new term never ends
-	cfg := server.Config{Identity: f.Identity.Server, Dealer: f.Identity.Dealer(), Care: care, Stopped: true}
+	cfg.Identity, cfg.Dealer, cfg.Stopped = f.Identity.Server, f.Identity.Dealer(), true
 	setDirectoryKeys(&cfg, f.Identity)
 	s, err := server.Open(f.Store, pages, cfg, now)
 	if err != nil {

@@ -169,13 +169,14 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
 	})
 	defer mirror.Close()
-	forReview := &heldCopier{Keeper: k, volume: v, paced: paced}
+	handed := false // the server has had what an earlier release held for review in this copy
 	packed := k.cfg.Card == nil
 	for wake.After(ctx, lookEvery) && v.present() {
 		if err := v.disk.ReadFault(); err != nil {
 			return err
 		}
-		idle := k.review(ctx, mirror, forReview)
+		handed = handed || k.handOverHeld(ctx, v) == nil
+		idle := k.review(ctx, mirror)
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
 			packed = true
@@ -200,14 +201,13 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 }
 
 // review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.
-func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host, forReview *heldCopier) (idle bool) {
+func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
 	var seen phone.Status
 	var entries int
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
 		seen = p.Status()
 		entries = p.RunStore().Holdings().Whole.Len()
 	})
-	hasHeld := seen.Online && forReview.catchUp(ctx) == nil
 	if mirror.Flush(ctx) != nil {
 		return false
 	}
@@ -216,11 +216,11 @@ func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host, forReview *
 		s.Entries = entries
 		s.Bytes = seen.Bytes
 		s.Damage = seen.Damage
-		if asOf := time.UnixMilli(seen.AsOf).UTC(); hasHeld && seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
+		if asOf := time.UnixMilli(seen.AsOf).UTC(); seen.Online && seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
 			s.AsOf = asOf
 			k.synced = time.Now()
 		}
-		if hasHeld && seen.AsOf != 0 {
+		if seen.Online && seen.AsOf != 0 {
 			s.State = Current
 		}
 	})

@@ -9,7 +9,9 @@ import (
 var ErrMalformed = errors.New("malformed record")
 
 // Append adds the entry's canonical bytes, which start with the prefix of its digest.
-func (e *Entry) Append(b []byte) []byte {
+func (e *Entry) Append(b []byte) []byte { return e.Event.Append(e.appendStamp(b)) }
+
+func (e *Entry) appendStamp(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, entryPrefix), uint64(e.Position.Term))
 	b = binary.AppendUvarint(b, uint64(e.Position.Seq))
 	b = binary.AppendVarint(b, e.Stamped)
@@ -21,7 +23,7 @@ func (e *Entry) Append(b []byte) []byte {
 	for _, c := range e.Counts {
 		b = binary.AppendUvarint(b, uint64(c))
 	}
-	return e.Event.Append(b)
+	return b
 }
 
 // hasFields is added to an event's count of entities if its fields follow that.

@@ -8,7 +8,7 @@ const (
 	ClockUnchecked Circumstances = 1 << iota
 	// ClockSetBack adds that the phone has seen its clock go backwards, which sleep cannot explain.
 	ClockSetBack
-	// NoServer says that the phone had no link to a server. Its absence says nothing: phones set it only with InTouch.
+	// NoServer says that the phone had no link to a server. Releases up to 0.8.0 set it only with InTouch.
 	NoServer
 	// InTouch adds that it was passing its writes to colleagues through a hub.
 	InTouch

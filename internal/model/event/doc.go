@@ -19,7 +19,7 @@
 //
 // # Names
 //
-//   - term: 64 bits: a 32-bit number (1 at first, and then at least the site's age in quarters of a second), a 28-bit random
+//   - term: 64 bits: a 32-bit number (about the time in quarters of a second: see package terms), a 28-bit random
 //     tie-break, and 4 bits for the power of two that is its page size.
 //   - position: a term, and a sequence number from 1 to 2³¹−1; as text, `2.9f3a41cd:1045`.
 //   - page: the positions `k·size+1` to `(k+1)·size` of a term; 16,384 by default.
@@ -49,11 +49,12 @@
 //
 // These are the limits:
 //
-//   - body: 2 MiB of UTF-8 JSON object.
+//   - body: 2 MiB of UTF-8 JSON object, or 16 MiB if it is a blob.
 //   - type, key, kind: 256 bytes each.
 //   - entities of an event: 32.
-//   - fields: 2 KiB, of which the author's may be 1 KiB.
-//   - ids replaced, ids shown, and former positions: 16 each.
+//   - fields: 20 KiB, of which the author's may be 18 KiB.
+//   - ids replaced, and former positions: 16 each.
+//   - ids shown: 1,024.
 //   - spans in `seen all`, and in `seen essential`: 16 each.
 //   - bodies of a run, expanded: 16 MiB.
 //   - bodies of a run that is not a page: it ends with the body that takes it past 1 MiB.
@@ -73,12 +74,15 @@
 //     server last compared it with the site's; 2 if it has gone backwards since; 4 if it had no server; 8 if it was linked to
 //     other phones instead; 16 if its carer had signed in; 32 if the site had carers, and none had; 64, without 4, if a record
 //     that it replaces had no stamp.
+//   - Tag 5 makes its body a blob, which may follow it. A write gets one if its body has 8 KiB or more, and its kind is
+//     `picture`, `photo`, `photograph`, `image`, `xray` or `radiograph`. Its value: the body's length, and then the 32 bytes
+//     of its SHA-256. In every hash and signature below, such an event's body has length 0. Check the body against the tag.
 //   - Tag 128 is the positions that it had before an import or a review, oldest first. Its value: term and sequence number of
 //     each.
 //   - Tag 129 is where an import listed it. Its value: term, sequence number, and 0 if at that position; otherwise it is
 //     before it, and larger numbers go first.
 //   - Tag 130 is where its phone's next event was listed when it was stamped; only apps use that. Its value: the same, and
-//     then that event's phone, boot and counter if the phone had lost this one. Servers take those as an edge from it to this.
+//     then that event's phone, boot and counter if the phone had lost this one. Only 0.8.0 added those: an edge from it to this.
 //   - Tag 131 is its export did not give its `after`. Its value: 1.
 //   - Tag 132 is its author's `seen`, if a server has restated that. Its value: `spans` twice.
 //   - Tag 133 is an API write's token. Its value: the first 31 bits of the token's hash, and at least 2.

@@ -1,18 +1,25 @@
 package event
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
+	"strings"
 )
 
 // An edge is an event's reference to an earlier record, by id. A position changes when a record is sent again, accepted
 // from review or imported, and a record that no server has stamped has none. Its id never changes.
 
-// MaxEdges is the most ids in each of an event's two lists of edges.
-const MaxEdges = 16
+const (
+	// MaxEdges is the most ids that each of an event's two lists of edges takes for the rules of a chart.
+	MaxEdges = 16
+	// MaxShown is the most in the second list, which also has every record that only this event can put in order. That is
+	// at most one for each phone that has written on the chart with no server, and a hub serves 512.
+	MaxShown = 1024
+)
 
 // Replaces returns the ids of the records that the event replaces.
 func (f Fields) Replaces() []ID { return slices.Collect(idsIn(f.Get(TagReplaces))) }
@@ -35,7 +42,8 @@ func (f Fields) Edges() iter.Seq[ID] {
 
 // HasEdgeTo reports whether either list has an id.
 func (f Fields) HasEdgeTo(id ID) bool {
-	if f == "" {
+	var room [3 * binary.MaxVarintLen64]byte
+	if f == "" || !strings.Contains(string(f), string(AppendEdge(room[:0], id))) { // an id has one spelling, and a search is quicker than decoding
 		return false
 	}
 	for named := range f.Edges() {
@@ -47,12 +55,12 @@ func (f Fields) HasEdgeTo(id ID) bool {
 }
 
 // WithEdges returns the fields with both lists set. Each keeps its first MaxEdges different ids, so the most important
-// should come first. An id that is replaced is not listed as shown too.
-func (f Fields) WithEdges(replaces, shown []ID) Fields {
+// should come first. The second then takes the latest records too. An id that is replaced is not listed as shown.
+func (f Fields) WithEdges(replaces, shown []ID, latest ...ID) Fields {
 	var kept []ID
-	list := func(ids []ID) string {
+	list := func(ids []ID, most int) string {
 		var value []byte
-		limit := len(kept) + MaxEdges
+		limit := len(kept) + most
 		for _, id := range ids {
 			if len(kept) < limit && id.wellFormed() && !slices.Contains(kept, id) {
 				kept = append(kept, id)
@@ -61,8 +69,8 @@ func (f Fields) WithEdges(replaces, shown []ID) Fields {
 		}
 		return string(value)
 	}
-	f = f.With(TagReplaces, list(replaces))
-	return f.With(TagShown, list(shown))
+	f = f.With(TagReplaces, list(replaces, MaxEdges))
+	return f.With(TagShown, list(shown, MaxEdges)+list(latest, MaxShown-MaxEdges))
 }
 
 // AppendEdge adds an id to a list of edges, as three numbers: the phone, the boot and the counter.
@@ -114,10 +122,13 @@ func (f Fields) checkAsWritten() error {
 	case notes != "":
 		return errors.New("the event has a field that only a server may add")
 	}
-	for _, tag := range [...]Tag{TagReplaces, TagShown} {
-		if ids, ok := ParseEdges(make([]ID, 0, MaxEdges), f.Get(tag)); !ok || len(ids) > MaxEdges {
-			return fmt.Errorf("the records that the event replaces, or that its author was shown, must be at most %d event ids", MaxEdges)
-		}
+	if !listsAtMost(f.Get(TagReplaces), MaxEdges) || !listsAtMost(f.Get(TagShown), MaxShown) {
+		return fmt.Errorf("an event may give the ids of at most %d records that it replaces, and %d that its author was shown", MaxEdges, MaxShown)
 	}
 	return nil
+}
+
+func listsAtMost(value string, most int) bool {
+	ids, ok := ParseEdges(make([]ID, 0, MaxEdges), value)
+	return ok && len(ids) <= most
 }

@@ -113,7 +113,7 @@ type State string
 // The states of a write, in order. Only Safe is ever called saved.
 const (
 	Local   State = "local"
-	Copied  State = "copied" // other phones hold it, and no server has stamped it; a write may pass over this state
+	Copied  State = "copied" // other phones hold it, and it is not yet safe; a write may pass over this state, or reach it once stamped
 	Stamped State = "stamped"
 	Safe    State = "safe"
 	Refused State = "refused"
@@ -123,7 +123,7 @@ const (
 //
 // It is also how many phones witness an enrolment, and the roster's proof that it lists every phone goes by it, so a
 // change alters how stored rosters are read. Some things do not follow it: the number of symbols that outlives two
-// phones (twice, in package custody), the independent check's own safeCopies, and the threes in messages and in web/.
+// phones (twice, in package shareplan), the independent check's own safeCopies, and the threes in messages and in web/.
 const SafeCopies = 3
 
 // NameEntities names some entities for a message, as in `patient "P-17" and unit "B-4"`.

@@ -23,6 +23,7 @@ const (
 	TagShown         Tag = 2 // the ids of other records that its author was shown
 	TagKeyCheck      Tag = 3 // see Caller
 	TagCircumstances Tag = 4 // see Circumstances
+	TagBlob          Tag = 5 // see Blob
 
 	FirstServerTag     Tag = 128
 	TagFormerPositions Tag = 128 // the positions that the event has had before
@@ -35,13 +36,13 @@ const (
 	TagWrittenAfter    Tag = 135 // a position that was stamped before it was written, though the entry there names it
 	TagLostAfter       Tag = 136 // see Lost
 	TagLostThrough     Tag = 137 // see Lost
-	TagVoidStamp       Tag = 200 // only in a docket: where a revoked server had stamped it
+	TagVoidStamp       Tag = 200 // only inside a wrapper or a docket: where a revoked server had stamped it
 )
 
 // Limits on an event's fields, in bytes. An author leaves room for a server's notes.
 const (
-	MaxFields       = 2048
-	MaxAuthorFields = 1024
+	MaxFields       = 20 << 10
+	MaxAuthorFields = 18 << 10
 )
 
 // cut takes the first field off. It fails unless that has its canonical bytes.
@@ -120,7 +121,7 @@ func AppendField[T string | []byte](b []byte, tag Tag, value T) []byte {
 	return appendBytes(append(b, byte(tag)), value)
 }
 
-// Numbers appends the numbers in a field's value. Every value that this release defines is a list of uvarints, which the
+// Numbers appends the numbers in a field's value. Nearly every value that this release defines is a list of uvarints, which the
 // codec can model without knowing what they mean. It reports false for a value that is anything else.
 func Numbers(numbers []uint64, value string) ([]uint64, bool) {
 	for value != "" {

@@ -3,6 +3,7 @@ package event_test
 import (
 	"bytes"
 	"encoding/hex"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -66,13 +67,18 @@ func TestFieldsThatAreNotCanonicalAreRefused(t *testing.T) {
 func TestAServerStampsOnlyFieldsThatAnAuthorMayWrite(t *testing.T) {
 	var none event.Fields
 	one := string(event.AppendEdge(nil, ids(5, 1)[0]))
+	var widest []event.ID
+	for i := range uint32(2 * event.MaxShown) {
+		widest = append(widest, event.ID{Phone: math.MaxUint32, Boot: 1<<event.BootBits - 1, Counter: math.MaxUint32 - i})
+	}
 	for fields, allowed := range map[event.Fields]bool{
 		none.WithEdges(ids(5, 99), ids(6, 99)):                           true,
 		none.With(77, "from a later release"):                            true,
 		none.With(77, strings.Repeat("a", event.MaxAuthorFields)):        false,
 		none.With(event.TagPlace, "\x01"):                                false,
 		none.With(event.TagReplaces, one[:len(one)-1]):                   false,
-		none.With(event.TagShown, strings.Repeat(one, event.MaxEdges+1)): false,
+		none.With(event.TagShown, strings.Repeat(one, event.MaxShown+1)): false,
+		none.WithEdges(widest[:event.MaxEdges], widest, widest...):       true,
 	} {
 		e := transfusion()
 		if e.Fields = fields; (e.Check() == nil) != allowed {

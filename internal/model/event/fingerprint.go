@@ -16,7 +16,7 @@ func (f *Fingerprint) Add(e *Entry) {
 		f.head = Hash{}
 		f.term = e.Position.Term
 	}
-	f.scratch = e.Append(f.scratch[:0])
+	f.scratch = e.AppendHashed(f.scratch[:0])
 	f.head = Link(f.head, Digest(f.scratch))
 }
 

@@ -77,18 +77,7 @@ type Lost struct {
 	Through ID       // if set, a later write that was lost with it, and has been stamped already
 }
 
-// NoteLost is NoteOvertaken for such an event. Servers go by this note too.
-func (e *Event) NoteLost(lost Lost) {
-	e.note(TagOvertaken, AppendEdge(appendPlace(nil, PlaceAt(lost.At)), lost.Before))
-	if lost.After.Counter != 0 {
-		e.note(TagLostAfter, AppendEdge(nil, lost.After))
-	}
-	if lost.Through.Counter != 0 {
-		e.note(TagLostThrough, AppendEdge(nil, lost.Through))
-	}
-}
-
-// Lost returns what NoteLost recorded, or zero.
+// Lost returns what release 0.8.0 noted, or zero. Servers now work that order out from the entries.
 func (e *Event) Lost() (lost Lost) {
 	at, rest, _ := cutPosition(e.Fields.Get(TagOvertaken))
 	_, rest, _ = cutNumber(rest)

@@ -141,7 +141,7 @@ func (r *Reader) Event() (e Event) {
 		e.Entities[i] = Entity{Type: r.name(), Key: r.name()}
 	}
 	e.Seen = Seen{All: r.Spans(), Essential: r.Spans()}
-	if n := r.uvarint(MaxBody); n > 0 {
+	if n := r.uvarint(MaxPicture); n > 0 {
 		e.Body = r.take(n)
 	}
 	return e

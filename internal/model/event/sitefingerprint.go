@@ -25,7 +25,7 @@ func (f *SiteFingerprint) Add(e *Entry) {
 		f.open = sha256.New()
 		f.open.Write([]byte{PagePrefix})
 	}
-	f.scratch = e.Append(f.scratch[:0])
+	f.scratch = e.AppendHashed(f.scratch[:0])
 	f.open.Write(f.scratch)
 }
 

@@ -1,6 +1,6 @@
 package event
 
-// NoteVoidStamp has an event carry a void position of its own, while it is in a docket.
+// NoteVoidStamp has an event carry a void position of its own, while it is wrapped.
 func (e *Event) NoteVoidStamp(at Position) { e.note(TagVoidStamp, appendPosition(nil, at)) }
 
 // CutVoidStamp takes that note off again.

@@ -15,8 +15,8 @@ import (
 
 // Limits on one write.
 const (
-	MaxBody      = 2 << 20 // bytes of JSON
-	MaxLine      = MaxBody + 64<<10
+	MaxBody      = 2 << 20 // bytes of JSON, but see MaxPicture
+	MaxLine      = MaxPicture + 64<<10
 	MaxName      = 256 // bytes in a type, key, kind or form token
 	MaxEntities  = 32
 	MaxSeenSpans = 16 // in each of Seen's two sets
@@ -37,7 +37,7 @@ type Write struct {
 
 // Fields returns the fields of the write's event.
 func (w Write) Fields() Fields {
-	return Fields("").WithEdges(w.Replaces, slices.Concat(w.Shown, w.Basis.Unstamped))
+	return Fields("").WithEdges(w.Replaces, slices.Concat(w.Shown, w.Basis.Unstamped), w.Basis.Latest...)
 }
 
 // A Basis is what an author had read before a write, which its phone puts in the event's Seen. It may be empty.
@@ -53,9 +53,14 @@ type Basis struct {
 	Superseded []ID
 	// Unstamped is the records that bear on the write and have no position yet, the most important first. They become edges.
 	Unstamped []ID
+	// Latest is those of them that no other on their chart follows. They become edges however many others there are.
+	Latest []ID
 	// Referred is the records that the body names, from an author who has no chart to tell whether they are stamped.
 	Referred []ID
 }
+
+// ErrTooLarge refuses a write for the size of its body.
+var ErrTooLarge = errors.New("the body is too large")
 
 // ErrTooDeep comes with the write that it refuses, for a reader of what an earlier release stored.
 var ErrTooDeep = fmt.Errorf("the body is nested too deeply; the limit is %d levels", MaxDepth)
@@ -146,6 +151,13 @@ func explainJSON(err error) error {
 
 // Check says why the write cannot be kept, if it cannot.
 func (w Write) Check() error {
+	if err := w.checkNames(); err != nil {
+		return err
+	}
+	return checkBody(w.Body, IsPictureKind(w.Kind))
+}
+
+func (w Write) checkNames() error {
 	if len(w.Entities) == 0 || len(w.Entities) > MaxEntities {
 		return fmt.Errorf("a write names 1 to %d entities", MaxEntities)
 	}
@@ -160,10 +172,7 @@ func (w Write) Check() error {
 	if len(w.Form) > MaxName {
 		return checkName("form", w.Form)
 	}
-	if err := checkName("kind", w.Kind); err != nil {
-		return err
-	}
-	return checkBody(w.Body)
+	return checkName("kind", w.Kind)
 }
 
 func checkName(field, value string) error {
@@ -178,10 +187,12 @@ func checkName(field, value string) error {
 	return nil
 }
 
-func checkBody(body []byte) error {
+func checkBody(body []byte, picture bool) error {
 	switch {
-	case len(body) > MaxBody:
-		return fmt.Errorf("the body is too large: %d bytes; the limit is %d (2 MiB)", len(body), MaxBody)
+	case picture && len(body) > MaxPicture:
+		return fmt.Errorf("%w: %d bytes; the limit for a picture is %d (16 MiB)", ErrTooLarge, len(body), MaxPicture)
+	case !picture && len(body) > MaxBody:
+		return fmt.Errorf(`%w: %d bytes; the limit is %d (2 MiB), or 16 MiB for the kind "picture"`, ErrTooLarge, len(body), MaxBody)
 	case len(body) == 0 || body[0] != '{' || !json.Valid(body) || !utf8.Valid(body):
 		return errors.New(`"body" must be a JSON object`)
 	case bytes.ContainsAny(body, "\r\n"):
@@ -190,8 +201,29 @@ func checkBody(body []byte) error {
 	return nil
 }
 
-// Check says why a server cannot stamp the event, if it cannot.
+// Check says why the event is not whole and well formed, if it is not.
 func (e *Event) Check() error {
+	if err := e.checkHeader(); err != nil {
+		return err
+	}
+	if err := checkBody(e.Body, e.Detached()); err != nil {
+		return err
+	}
+	return e.CheckBlob()
+}
+
+// CheckAhead is Check for an event that may be bare.
+func (e *Event) CheckAhead() error {
+	if e.Bare() {
+		return e.checkHeader()
+	}
+	return e.Check()
+}
+
+func (e *Event) checkHeader() error {
+	if e.Detached() && (e.Blob() == Blob{} || !IsPictureKind(e.Kind)) {
+		return errors.New("the event names a picture that it cannot have")
+	}
 	if !e.ID.wellFormed() || e.After.Boot>>BootBits != 0 {
 		return errors.New("the event's id is malformed")
 	}
@@ -201,5 +233,5 @@ func (e *Event) Check() error {
 	if err := e.Fields.checkAsWritten(); err != nil {
 		return err
 	}
-	return Write{Entities: e.Entities, Kind: e.Kind, Body: e.Body}.Check()
+	return Write{Entities: e.Entities, Kind: e.Kind}.checkNames()
 }

@@ -78,6 +78,9 @@ func Say(code string, namesAndValues ...any) Phrase {
 	return Phrase(strings.Join(append(parts, closing), ""))
 }
 
+// Coded is Say for a code that is data, as in a kind's descriptor. The test of the catalogue finds every other code in the source.
+func Coded(code string, namesAndValues ...any) Phrase { return Say(code, namesAndValues...) }
+
 // Label makes a message with one value, which is named "value". It is empty if that value is.
 func Label(code string, value any) Phrase {
 	if of(value) == "" {

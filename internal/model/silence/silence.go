@@ -1,5 +1,5 @@
-// Package silence names the phones that may hold doses which no server has. A server's roll call finds them, and the
-// server's own readers and every app go by the same list.
+// Package silence names the phones that may hold doses which a reader lacks. Package heard finds them, and the board, the
+// forms, the papers and the API all go by its list.
 package silence
 
 import "lifeboat/internal/model/event"
@@ -8,18 +8,20 @@ import "lifeboat/internal/model/event"
 type Silence struct {
 	_     struct{}      `cbor:",toarray"`
 	Phone event.PhoneID // zero if it stands for several
+	Name  string        // the phone's, which says whom to ask
 	Ward  string        // empty if they may serve any
+	Heard int64         // when the phone was last heard; zero if that is not known
+	InUse bool          // it was in use then, by its own word
 	// Knew is the latest time of an order or a dose that they can have known of.
 	Knew int64
 	// Until is the latest time at which they are taken to have been in use.
 	Until int64
 	// Held, if it is set, is the one chart that this bears on: the server has records of it, which await review.
-	Held   event.Entity
-	Opened Opened
+	Held event.Entity
 }
 
 // AnyChart is held if the charts that await review are too many to name, or are not known.
 var AnyChart = event.Entity{Key: "*"}
 
-// AfterOutage stands for all the phones that have not been heard since an outage ended.
+// AfterOutage stands for records from before some time, which may be on any chart and on any phone.
 func AfterOutage(ended int64) Silence { return Silence{Knew: ended, Until: ended} }

@@ -39,7 +39,8 @@ const (
 	ForHubSeed      Purpose = "lifeboat 1 hub seed\n"
 	ForPost         Purpose = "lifeboat 1 post\n"
 	ForRescue       Purpose = "lifeboat 1 consent to a rescue\n"
-	ForWord         Purpose = "lifeboat 1 word\n"
+	ForRow          Purpose = "lifeboat 1 row\n"
+	ForAnswer       Purpose = "lifeboat 1 answer\n"
 )
 
 // A Secret is an Ed25519 private key.

@@ -21,12 +21,10 @@ import (
 // logged puts a token's use of a route in the access log.
 func (a *api) logged(action access.Action, next reply.Handler) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if a.backend.Role().Mirror { // it can add nothing to the site's log, and answers only for the daily report
-			a.log.Info("a token reads from this mirror", "path", r.URL.Path)
-			return next(w, r)
-		}
-		if err := a.peek(r.Context(), func(s *server.Server) { s.LogReading(action, event.Entity{}, prefix+r.URL.Path) }); err != nil {
-			return err
+		ctx, cancel := context.WithTimeout(r.Context(), a.waits.server)
+		defer cancel()
+		if err := control.LogArrival(ctx, a.backend, action, prefix+r.URL.Path); err != nil {
+			return reply.With(http.StatusServiceUnavailable, err)
 		}
 		return next(w, r)
 	}
@@ -35,6 +33,10 @@ func (a *api) logged(action access.Action, next reply.Handler) reply.Handler {
 // logSignIn does not hold the operator up, since they may be signing in to a server that does not lead.
 func (a *api) logSignIn(who token.Token) {
 	ctx := serverhost.WithCaller(context.Background(), who.Name)
+	if mirror, is := control.AsMirror(a.backend); is {
+		go mirror.LogReadingOfCopy(ctx, access.SignedIn, "console") //nolint:errcheck // whatever they then read is logged, or refused
+		return
+	}
 	go a.peek(ctx, func(s *server.Server) { s.LogAccess(access.SignedIn, event.Entity{}, "console") }) //nolint:errcheck // such a server keeps no log
 }
 

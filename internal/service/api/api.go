@@ -12,8 +12,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/cases"
@@ -44,6 +44,7 @@ type api struct {
 	began    time.Time
 	metPhone atomic.Bool // the server has been seen to have had a phone's roster
 	cases    *cases.Index
+	pack     lastPack
 	judged   *lru.Cache[judgement, rowStanding]
 }
 
@@ -59,12 +60,21 @@ func Mount(ctx context.Context, mux *http.ServeMux, host *serverhost.Host, index
 	go a.shareTokens(ctx)
 }
 
-// Charts answers reads of a chart, named in the query, for a caller that has been let in some other way.
-// It holds no read, so that the caller can tell a chart that was not ready from an answer that was slow.
+// Charts answers reads of a chart, named in the query, or of the list that the path's {list} names, for a caller that has
+// been let in some other way. It holds no read, so that the caller can tell a chart that was not ready from an answer that was slow.
 func Charts(host *serverhost.Host, index *cases.Index, log *slog.Logger) http.Handler {
 	a := newAPI(host, index, log)
 	a.waits.whole = 0
-	return a.lanes.charts.Guard(a.chart)
+	reads := map[string]reply.Handler{
+		"": a.lanes.charts.Guard(a.chart), "board": a.lanes.lists.Guard(a.board), "blood": a.lanes.lists.Guard(a.blood), "report": a.lanes.across.Guard(a.report),
+	}
+	return reply.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		read, known := reads[r.PathValue("list")]
+		if !known {
+			return reply.Errorf(http.StatusNotFound, "there is no list named %q", r.PathValue("list"))
+		}
+		return read(w, r)
+	})
 }
 
 // Reads answers /charts, /board, /blood and /report for a server that has no folder or port, such as a simulated one.

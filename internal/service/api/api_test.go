@@ -96,6 +96,10 @@ func TestRequests(t *testing.T) {
 
 		{request{path: v1 + "addresses"}, 200, fields{"authority.url": "/ca.crt", "server.qr_png": "iVBOR"}},
 		{request{path: v1 + "invitations", body: `{"name":"phone-0"}`}, 422, fields{"error": "already enrolled"}},
+		{request{path: v1 + "enrolment-lists", body: "phone-0, A\nnew, A"}, 200, fields{"phones.0.problem": "already enrolled", "phones.#(problem)#|#": "1"}},
+		{request{path: v1 + "wifi", body: `{"name":"two\nlines"}`}, 400, fields{"error": "one line"}},
+		{request{path: v1 + "wifi", body: `{"name":"Ward net","password":"tent-pole"}`}, 204, nil},
+		{request{path: v1 + "network"}, 200, fields{"wifi": "Ward net", "password": "tent-pole"}},
 		{request{path: v1 + "kit-checks", body: otherKit}, 403, fields{"error": "wrong kit"}},
 		{request{path: v1 + "kit-checks", body: kitRequest(s.kit)}, 204, nil},
 		{request{path: v1 + "write-offs", body: `{}`}, 400, nil},

@@ -21,14 +21,8 @@ func TestAChartSaysThatItsBloodCouldNotBeChecked(t *testing.T) {
 	s.syncAll()
 	s.await(v1+"status", fields{"events": "7", "unsafe": "0"})
 	s.await(v1+"charts/patient/P-1", fields{"partial": "false", "patient.alerts": "mismatch"})
-	s.eventually(func() (waiting string) {
-		if st := s.phones[0].Status(); st.Local+st.Stamped > 0 {
-			waiting = "the receipt is still in its outbox"
-		}
-		return waiting
-	})
 
-	s.stop()
+	s.stopOnceOutboxesAreEmpty()
 	for _, host := range s.phones {
 		host.Do(func(p *phone.Phone, _ clock.Now) {
 			for _, it := range slices.Clone(p.RunStore().Items()) {

@@ -17,7 +17,7 @@ import (
 type lister func(deadline time.Time, use func(cases.List) error) error
 
 func (a *api) board(w http.ResponseWriter, r *http.Request) error {
-	return a.list(w, r, "patients", func(deadline time.Time, use func(cases.List) error) error {
+	return a.list(w, r, "patients", true, func(deadline time.Time, use func(cases.List) error) error {
 		return a.cases.Board(r.Context(), r.URL.Query().Get("ward"), deadline, use)
 	})
 }
@@ -27,19 +27,24 @@ func (a *api) blood(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return a.list(w, r, "units", func(deadline time.Time, use func(cases.List) error) error {
-		if donation := r.URL.Query().Get("donation"); donation != "" {
+	donation := r.URL.Query().Get("donation")
+	return a.list(w, r, "units", inStock && donation == "", func(deadline time.Time, use func(cases.List) error) error {
+		if donation != "" {
 			return a.cases.Donation(r.Context(), donation, inStock, use)
 		}
 		return a.cases.Blood(r.Context(), inStock, deadline, use)
 	})
 }
 
-// list waits for the site to settle before it folds anything, so a read that will be refused costs nothing.
-func (a *api) list(w http.ResponseWriter, r *http.Request, name string, open lister) error {
-	partial, errFlag := flag(r, "partial")
-	_, err := a.awaitSite(r)
-	if err := cmp.Or(errFlag, err); err != nil {
+// list waits for the site to settle before it folds anything, so a read that will be refused costs nothing. A list that
+// needs only the current charts waits only until it can be given early.
+func (a *api) list(w http.ResponseWriter, r *http.Request, name string, ofCurrent bool, open lister) error {
+	partial, errPartial := flag(r, "partial")
+	complete, errComplete := flag(r, "complete")
+	if err := cmp.Or(errPartial, errComplete); err != nil {
+		return err
+	}
+	if err := a.awaitCurrent(r, func(s *server.Server) bool { return ofCurrent && !complete && cases.CanBeEarly(s) }); err != nil {
 		return err
 	}
 	var deadline time.Time
@@ -48,7 +53,11 @@ func (a *api) list(w http.ResponseWriter, r *http.Request, name string, open lis
 	}
 	return a.awaitSettled(r, func() (standing server.Standing, sent bool, _ error) {
 		use := func(list cases.List) error {
-			if standing = standingOfList(list); standing.Unsettled() && !partial {
+			if complete {
+				list.Unread += list.OldUnread
+			}
+			willDo := partial || list.Early && list.Unread == 0 && !complete
+			if standing = standingOfList(list); standing.Unsettled() && !willDo {
 				return nil
 			}
 			standings, err := a.judgeRows(r.Context(), list)
@@ -78,8 +87,9 @@ func standingOfList(list cases.List) server.Standing {
 func sendList(w http.ResponseWriter, name string, list cases.List, standings func(row int) rowStanding) {
 	head, _ := json.Marshal(struct { // it has only strings, numbers and times
 		mark
-		Unread int `json:"unread,omitempty"`
-	}{markOf(standingOfList(list)), list.Unread})
+		Unread int  `json:"unread,omitempty"`
+		Early  bool `json:"early,omitempty"`
+	}{markOf(standingOfList(list)), list.Unread, list.Early})
 	w.Header().Set("Content-Type", "application/json")
 	out := bufio.NewWriterSize(w, sendAt) // it fails only if the caller has gone, and then takes no more
 	_, _ = out.WriteString(string(head[:len(head)-len("}")]) + `,"` + name + `":[`)

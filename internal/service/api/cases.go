@@ -42,20 +42,35 @@ func (a *api) report(w http.ResponseWriter, r *http.Request) error {
 
 func (a *api) countDay(r *http.Request, format string) (report cases.Report, err error) {
 	day := r.URL.Query().Get("day")
-	if mirror, is := control.AsMirror(a.backend); is {
+	if _, is := control.AsMirror(a.backend); is {
 		err = a.readSettled(r, func() (_ server.Standing, err error) {
-			report, err = control.ReportFromMirror(r.Context(), mirror, day)
+			report, err = control.ReportFromMirror(r.Context(), a.backend, day)
 			return report.Standing, err
 		})
 		return report, err
 	}
-	err = a.acrossPatients(r, func() (_ server.Standing, err error) {
+	complete, err := flag(r, "complete")
+	if err != nil {
+		return report, err
+	}
+	mayBeEarly := format == "json" && !complete // a file is sent on, and outlives the rebuild
+	if err := a.awaitCurrent(r, func(s *server.Server) bool { return mayBeEarly && cases.CanReportEarly(s, day) }); err != nil {
+		return report, err
+	}
+	count := a.cases.Report
+	if mayBeEarly {
+		count = a.cases.CurrentReport
+	}
+	err = a.awaitSettled(r, func() (_ server.Standing, early bool, _ error) {
 		var deadline time.Time
 		if format == "json" { // whoever saves a file cannot ask again, and so waits
 			deadline = time.Now().Add(promptly)
 		}
-		report, err = a.cases.Report(r.Context(), day, deadline)
-		return report.Standing, err
+		err := afresh(func() (err error) {
+			report, err = count(r.Context(), day, deadline)
+			return err
+		})
+		return report.Standing, report.Early, withStatus(err)
 	})
 	return report, err
 }
@@ -114,14 +129,19 @@ func (a *api) readSettled(r *http.Request, read func() (server.Standing, error))
 			st, err = read()
 			return err
 		})
-		if progress, ok := errors.AsType[cases.Progress](err); ok {
-			return st, false, &reply.Error{Status: http.StatusServiceUnavailable, Err: err, Detail: map[string]any{"progress": progress}}
-		}
-		if errors.As(err, new(cases.Refusal)) {
-			return st, false, reply.With(http.StatusBadRequest, err)
-		}
-		return st, false, err
+		return st, false, withStatus(err)
 	})
+}
+
+// withStatus gives a status to the failures that are particular to a read across patients.
+func withStatus(err error) error {
+	if progress, ok := errors.AsType[cases.Progress](err); ok {
+		return &reply.Error{Status: http.StatusServiceUnavailable, Err: err, Detail: map[string]any{"progress": progress}}
+	}
+	if errors.As(err, new(cases.Refusal)) {
+		return reply.With(http.StatusBadRequest, err)
+	}
+	return err
 }
 
 type reportItems struct {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"testing"
 	"time"
@@ -85,4 +86,15 @@ func TestFeedAnswersInARebuild(t *testing.T) {
 	s.await(v1+"status", fields{"state": "rebuilding", "[events]": "[1]"})
 	s.expect(request{path: v1 + "changes", body: "{}"}, http.StatusOK, fields{"changes.0.key": "P-1"})
 	s.expect(request{path: v1 + "status"}, http.StatusOK, fields{"state": "rebuilding"})
+}
+
+func TestTheFeedPassesOverARecordThatAwaitsReview(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(soundLine(""), falseLine(forReview))
+	s.write(0, line("P-2", "register", `{}`))
+	f := follower{times: map[string]int{}}
+	if f.await(s, 2); !maps.Equal(f.times, map[string]int{"P-1": 1, "P-2": 1}) {
+		t.Errorf("the feed gave %v", f.times)
+	}
 }

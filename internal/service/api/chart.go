@@ -54,6 +54,17 @@ type chart struct {
 	last     int // how many lines of the timeline are wanted
 }
 
+// alerts is those of the patient or the unit, if the chart is either's.
+func (c *chart) alerts() []record.Alert {
+	switch {
+	case c.Patient != nil:
+		return c.Patient.Alerts
+	case c.Unit != nil:
+		return c.Unit.Alerts
+	}
+	return nil
+}
+
 // entityOf reads an entity from the path or else from the query. Clients take "." and ".." out of a path, even escaped.
 func entityOf(r *http.Request) (event.Entity, error) {
 	part := func(name string) string { return cmp.Or(r.PathValue(name), r.URL.Query().Get(name)) }
@@ -303,6 +314,7 @@ func (a *api) takeChain(ctx context.Context, c *chart, e event.Entity, abridged 
 	err := a.peek(ctx, func(s *server.Server) {
 		if record.TypeOf(e) == record.TypeOf(c.Entity) {
 			c.judgedBy = s.Snapshot()
+			s.HurryPictures(e)
 		}
 		if record.Folded(c.Entity) && !c.complete && !c.inFull {
 			load = s.EarlyChart(e, through)
@@ -344,6 +356,8 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 			doubt.Unheard = cmp.Or(doubt.Unheard, -1)
 		}
 	}
+	doubt.UncheckedUntil = record.UncheckedUntil(c.alerts())
+	c.Partial = c.Partial || doubt.UncheckedUntil != 0
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	if err := a.judgeBags(ctx, c, read); err != nil {
 		return err

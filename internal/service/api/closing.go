@@ -33,6 +33,8 @@ func (a *api) closing(w http.ResponseWriter, r *http.Request) error {
 		Checked *checkedArchive `json:"checked,omitempty"`
 		// Unarchived is how many entries are in neither that archive nor one that closed the mission.
 		Unarchived int `json:"unarchived"`
+		// UnsavedPieces is how many shares of missing records keep their phones waiting for a file to be read back.
+		UnsavedPieces int `json:"unsaved_pieces"`
 	}
 	out.Checked = a.checked.Load()
 	err := a.do(r.Context(), func(s *server.Server) {
@@ -40,7 +42,7 @@ func (a *api) closing(w http.ResponseWriter, r *http.Request) error {
 		if out.Checked != nil {
 			archived = archived.Union(out.Checked.positions)
 		}
-		out.Unarchived = s.Unarchived(archived)
+		out.Unarchived, out.UnsavedPieces = s.Unarchived(archived), len(s.UnsavedScraps())
 	})
 	if err != nil {
 		return err
@@ -71,7 +73,7 @@ func (a *api) readBack(r *http.Request, body io.Reader) (*checkedArchive, error)
 	if err := a.do(r.Context(), func(s *server.Server) { snap = s.Snapshot() }); err != nil {
 		return nil, err
 	}
-	if snap.Standing().Unsettled() {
+	if snap.Standing().Incomplete() {
 		return nil, reply.With(http.StatusConflict, server.ErrIncomplete)
 	}
 	release, err := control.RoomForExport(r.Context())

@@ -57,7 +57,7 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	s.await("/api/v1/charts/patient/in", fields{
-		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "3", "patient.allergies": "penicillin", "timeline": "awake",
+		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "5", "patient.allergies": "penicillin", "timeline": "awake",
 		"patient.orders.0.doses_unknown": "true", "patient.orders.1.doses_unknown": "true", "lacks": "Earlier doses",
 	})
 	s.await("/api/v1/board?partial", fields{"patients.0.name": "Amal", "patients.0.allergies": "penicillin", "patients.0.standing.state": "gaps"})
@@ -65,5 +65,5 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
 
 	s.write(1, line("in", "discharge", `{"outcome":"died"}`))
-	s.await("/api/v1/charts/patient/in", fields{"partial": "true", "early.from_snapshot": "3", "timeline": "died"})
+	s.await("/api/v1/charts/patient/in", fields{"partial": "true", "early.from_snapshot": "5", "timeline": "died"})
 }

@@ -75,19 +75,19 @@ func TestAWriteThatAnEdgeNamesIsNoGapOnceItArrives(t *testing.T) {
 func TestALostPhonesWriteThatAnEdgeNamesIsAGapUntilItIsWrittenOff(t *testing.T) {
 	t.Parallel()
 	s, allergy := withAnUnsentWriteNamed(t)
-	s.do(request{path: v1 + "write-offs", body: `{"phone":"phone-3"}`})
+	s.act("write-offs", `{"phone":"phone-3"}`)
 	for _, start := range []func(){s.serve, s.replace} {
-		s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+		s.awaitHeard(fields{"state": "gaps", "missing": "1"})
 		s.stop()
 		start()
 	}
-	s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+	s.awaitHeard(fields{"state": "gaps", "missing": "1"})
 	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.id": allergy.ID.String(), "named.0.key": "P-1", "named.0.author": "phone-3"})
-	s.do(request{path: v1 + "write-offs", body: `{"gaps":true}`})
+	s.act("write-offs", `{"gaps":true}`)
 	s.stop()
 	s.replace()
 	s.await(v1+"status", fields{"state": "whole", "missing": "1", "except": "1 missing entries, written off"})
 	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.written_off": "true"})
-	s.do(request{path: v1 + "write-offs", body: `{"gaps":true,"undo":true}`})
+	s.act("write-offs", `{"gaps":true,"undo":true}`)
 	s.await(v1+"status", fields{"state": "gaps"})
 }

@@ -12,8 +12,8 @@ import (
 // longestList leaves room for columns that are of no use here.
 const longestList = 256 << 10
 
-// readList says what it understands of a list of phones. It changes nothing.
-func readList(w http.ResponseWriter, r *http.Request) error {
+// readList says what it understands of a list of phones, and which of them would be refused. It changes nothing.
+func (a *api) readList(w http.ResponseWriter, r *http.Request) error {
 	text, err := reply.Body(w, r, longestList)
 	if err != nil {
 		return err
@@ -25,6 +25,16 @@ func readList(w http.ResponseWriter, r *http.Request) error {
 	list, err := enrolment.Read(text, answers)
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
+	}
+	err = a.do(r.Context(), func(s *server.Server) {
+		for i, phone := range list.Phones {
+			if refusal := s.CheckSlip(phone.Name, phone.Ward); refusal != nil && phone.Problem == "" {
+				list.Phones[i].Problem = "This cannot be made: " + refusal.Error() + "."
+			}
+		}
+	})
+	if err != nil {
+		return err
 	}
 	return reply.JSON(w, http.StatusOK, list)
 }

@@ -32,7 +32,7 @@ func (s *site) loseFirstPage(page uint32) (export string) {
 	s.await(v1+"status", fields{"events": "8", "unsafe": "0"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
 	export = s.do(request{path: v1 + "export"}).Body.String()
-	s.stop()
+	s.stopOnceOutboxesAreEmpty()
 	for _, host := range s.phones {
 		host.Do(func(p *phone.Phone, _ clock.Now) {
 			for _, it := range slices.Clone(p.RunStore().Items()) {
@@ -112,7 +112,7 @@ func TestRecordsThatWereImportedAsNewAreStillReplacedInAnotherSite(t *testing.T)
 func TestImportedRecordsFromBeforeARevocationAreNotFlagged(t *testing.T) {
 	t.Parallel()
 	s, export := withAnAbsentPage(t)
-	s.do(request{path: v1 + "revocations", body: `{"phone":"phone-0"}`})
+	s.act("revocations", `{"phone":"phone-0"}`)
 	check(s.importOwn(export, true))
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8", "for_review": "0"})
 

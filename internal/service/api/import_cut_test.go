@@ -80,3 +80,25 @@ func TestAnImportThatIsRunAgainKeepsItsOrderWhenMoreOfTheFirstTryTurnsUp(t *test
 	s.swap(nil, night)
 	s.expectNumberedNotesInOrder()
 }
+
+func TestAnImportThatIsRunAgainKeepsItsOrderWhenStaffWroteDuringTheFirstTry(t *testing.T) {
+	t.Parallel()
+	s, lines := newSite(t, 7, server.Config{}), numberedNotes()
+	night, day := []int{0, 1, 2}, []int{3, 4, 5, 6}
+	s.importLines(lines[:2]...)
+	s.write(0, line("P-2", "note", `{}`))
+	s.await(v1+"status", fields{"events": "3", "unsafe": "0"})
+	s.syncAll()
+	s.swap(day, nil)
+	s.importLines(lines[:4]...)
+	s.stop()
+	s.swap(night, day)
+	s.replace()
+	s.awaitHeard(fields{"state": "caught-up", "events": "3"}, "phone-0", "phone-1", "phone-2")
+	s.importLines(lines...)
+	s.swap(nil, night)
+	s.awaitHeard(fields{"state": "whole", "events": "7"})
+	if got := gjson.Get(s.exportedText(), "..#.body.text").Raw; got != `["1","2","3","4","5","6"]` {
+		t.Errorf("the order is %s", got)
+	}
+}

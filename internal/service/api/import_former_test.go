@@ -14,9 +14,8 @@ import (
 
 // formerLine is a line of another site's export. Its author had seen nothing.
 func formerLine(phone, term, seq int, kind, body, more string) string {
-	now := time.Now().Unix() * 1000
 	return fmt.Sprintf(`{"type":"patient","key":"P-1","kind":%q,"body":%s,"id":"%08x-000000000001-%d","position":"%d.c66939bd:%d","time":%d,"stamped":%[7]d,"seen":{}%s}`+"\n",
-		kind, body, phone, seq, term, seq, now, more)
+		kind, body, phone, seq, term, seq, formerTime, more)
 }
 
 func (s *site) importLines(lines ...string) {
@@ -72,7 +71,7 @@ func TestWhatARevokedPhoneHandedInStillAwaitsReviewAfterAnImport(t *testing.T) {
 	s.replace()
 	s.await(v1+"status", fields{"state": "whole", "events": "2", "for_review": "1"})
 	s.expect(request{path: v1 + "export"}, 200, fields{"": "(after it was revoked)"})
-	s.do(request{path: v1 + "acceptances", body: `{"ids":["00000008-000000000001-2"]}`})
+	s.act("acceptances", `{"ids":["00000008-000000000001-2"]}`)
 	s.await(v1+"status", fields{"for_review": "0"})
 }
 
@@ -160,3 +159,6 @@ func TestTwoCopiesOfOnePhoneStillConflictAfterAnImport(t *testing.T) {
 	s.await(v1+"charts/patient/P-1", fields{"patient.triage.category": "red", "patient.alerts.0.kind": "triage"})
 	s.expect(request{path: v1 + "export"}, 200, fields{"": copied})
 }
+
+// formerTime is when all those lines were written, so that one which is made twice is the same write.
+var formerTime = time.Now().Unix() * 1000

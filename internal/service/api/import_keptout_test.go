@@ -1,6 +1,7 @@
 package api
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -151,4 +152,21 @@ func TestAHeldWritesGapClosesWhereverItIsPassedOn(t *testing.T) {
 func idOf(text string) (id event.ID) {
 	check(id.UnmarshalText([]byte(text)))
 	return id
+}
+
+// In a file of 0.7.0, a write that was rejected leaves the same hole as one that was lost.
+func TestAHoleThatAnOldExportDoesNotNameIsListedOnceItsSiteIsUpgradedAndExportedAgain(t *testing.T) {
+	t.Parallel()
+	s, moved := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"admit":true}`))
+	third := event.Event{
+		ID: idOf(gjson.Get(s.exportedText(), "id").Str), Kind: "note", Entities: []event.Entity{{Type: "patient", Key: "P-1"}}, Body: []byte(`{}`),
+	}
+	third.ID.Counter = 3
+	check(s.api.do(t.Context(), func(srv *server.Server) { must(srv.Import(third, 0)) }))
+	upgraded := s.do(request{path: v1 + "export?partial"}).Body.String()
+	moved.importLines(regexp.MustCompile(`,"missing_through".*`).ReplaceAllString(upgraded, "}"))
+	moved.expect(request{path: v1 + "status"}, 200, fields{"events": "2", "except": "[]"})
+	moved.importLines(upgraded)
+	moved.expect(request{path: v1 + "status"}, 200, fields{"events": "2", "except": "1 entries of a former site"})
 }

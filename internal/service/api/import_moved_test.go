@@ -11,7 +11,7 @@ import (
 // movedWithAnAbsentPage gives a site that was moved by importing a file, and has since lost the first of its two pages.
 func movedWithAnAbsentPage(t *testing.T) (_ *site, file, ownExport string) {
 	const page = 4
-	former := newSite(t, 3, server.Config{})
+	former := newSite(t, 3, server.Config{PageSize: page})
 	former.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"red"}`)}, page)...)
 	former.syncAll()
 	former.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page-1)...)
@@ -28,7 +28,7 @@ func movedWithAnAbsentPage(t *testing.T) (_ *site, file, ownExport string) {
 func TestTheFileThatASiteWasMovedByIsNotImportedOverAbsentPagesUnasked(t *testing.T) {
 	t.Parallel()
 	s, file, ownExport := movedWithAnAbsentPage(t)
-	if err := s.importOwn(file, false); err == nil || !strings.Contains(err.Error(), "imported from before") {
+	if err := s.importOwn(file, false); err == nil || !strings.Contains(err.Error(), "4 of its events") {
 		t.Errorf("the import gave %v", err)
 	}
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "4"})

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
@@ -161,7 +161,7 @@ func TestARecordThatWasRescuedWithNoStampIsStillReplacedAndClosesItsGap(t *testi
 	s.importLines(first, red, seeing(formerLine(8, 1, 3, "triage", `{"category":"green"}`, ""), "1.c66939bd:1", "1.c66939bd:2"))
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
 	s.expect(request{path: v1 + "status"}, 200, fields{"except": "[]"})
-	s.expect(request{path: v1 + "export"}, 200, fields{"": `"seen_as_written":{"all":[["1.c66939bd:1","1.c66939bd:2"]]}`})
+	s.expect(request{path: v1 + "export"}, 200, fields{"": `"position":"1.c66939bd:2"`})
 }
 
 func TestAFormerSitesLatePhoneNeedsNoFlagOnceALossIsRepaired(t *testing.T) {

@@ -40,7 +40,7 @@ func TestAnImportedOutsideWriteThatIsAcceptedReplacesNoLaterOne(t *testing.T) {
 			s.importLines(lines...)
 			s.triageFromOutside("red")
 			for seq := 1; seq <= len(lines); seq++ {
-				s.do(request{path: v1 + "acceptances", body: fmt.Sprintf(`{"ids":["00000000-000001%06d-%[1]d"]}`, seq)})
+				s.act("acceptances", fmt.Sprintf(`{"ids":["00000000-000001%06d-%[1]d"]}`, seq))
 			}
 			s.await(v1+"status", fields{"events": fmt.Sprint(len(lines) + 1)})
 			s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, redInDispute)

@@ -32,7 +32,7 @@ func (s *site) expectOnlyGreen() {
 func TestImportedRecordsThatAreAcceptedHaveStillSeenEachOther(t *testing.T) {
 	t.Parallel()
 	s := withHeldTriages(t)
-	s.do(request{path: v1 + "acceptances", body: `{"ids":["00000007-000000000001-3","00000008-000000000001-2"]}`})
+	s.act("acceptances", `{"ids":["00000007-000000000001-3","00000008-000000000001-2"]}`)
 	s.expectOnlyGreen()
 }
 
@@ -41,7 +41,7 @@ func TestHeldRecordsCanBeAcceptedInBatchesAsTheyAreListed(t *testing.T) {
 	s := withHeldTriages(t)
 	for range 2 {
 		first := gjson.Get(s.do(request{path: v1 + "reviews"}).Body.String(), "events.0.id").Str
-		s.do(request{path: v1 + "acceptances", body: fmt.Sprintf(`{"ids":[%q]}`, first)})
+		s.act("acceptances", fmt.Sprintf(`{"ids":[%q]}`, first))
 	}
 	s.expectOnlyGreen()
 }

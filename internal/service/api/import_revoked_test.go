@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
 
@@ -83,5 +84,34 @@ func TestAnExportNamesTheRevokedPhones(t *testing.T) {
 	check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.Revoke(srv.Roster().Author(idOf(id).Phone).Name)) }))
 	if file := s.exportedText(); gjson.Get(file, "revoked_phones.0").Str != id[:8] {
 		t.Errorf("the export is %s", file)
+	}
+}
+
+func TestAThirdSiteDoubtsATermThatTheFirstSitesRevokersNeverSaw(t *testing.T) {
+	t.Parallel()
+	second, third := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
+	second.importLines(soundLine(revoked))
+	third.importLines(second.exportedText())
+	third.importLines(soundLine(""), formerLine(9, 5, 1, "discharge", `{"outcome":"died"}`, ""))
+	third.expect(request{path: v1 + "status"}, 200, fields{"events": "1", "for_review": "1"})
+}
+
+// A file of 0.7.0 names no revocations, so these read just like files that had not heard of one.
+func TestTheSoundRecordsOfAFileOf070StayInTheHistoryFlaggedUntilTheyAreAccepted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ line, drawer string }{
+		"its server restarted after a revocation": {formerLine(9, 3, 1, "note", `{}`, ""), `,"revocations":[{"record":"2.c66939bd:2","next":"2.c66939bd:1"}]`},
+		"it accepted a revoked phone's write":     {formerLine(8, 1, 2, "note", `{}`, ""), `,"revoked_phones":["00000008"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 3, server.Config{})
+			s.importLines(soundLine(""), c.line)
+			s.importLines(soundLine(c.drawer))
+			s.expect(request{path: v1 + "status"}, 200, fields{"events": "2", "for_review": "1", "except": "see `lifeboat review`"})
+			check(s.api.do(t.Context(), func(srv *server.Server) { check(srv.AcceptEvents([]event.ID{idOf(gjson.Get(c.line, "id").Str)})) }))
+			s.importLines(soundLine(c.drawer))
+			s.expect(request{path: v1 + "status"}, 200, fields{"events": "2", "for_review": "0", "except": "[]"})
+		})
 	}
 }

@@ -36,7 +36,7 @@ func afterASecondLoss(t *testing.T, both bool) *site {
 	if both {
 		lost.To, left = 2*page, "8"
 	}
-	s.stop()
+	s.stopOnceOutboxesAreEmpty()
 	for _, host := range s.phones {
 		host.Do(func(p *phone.Phone, _ clock.Now) {
 			for _, it := range slices.Clone(p.RunStore().Items()) {

@@ -25,10 +25,7 @@ func TestManyPhonesAreRevokedAtOnceOrNoneIs(t *testing.T) {
 	if revoked() != "[]" {
 		t.Fatalf("a refused request revoked %s", revoked())
 	}
-	if w := s.do(request{path: v1 + "revocations", body: `{"phones":["phone-3","phone-4","phone-3"]}`}); w.Code >= 300 {
-		t.Fatalf("got %d %s", w.Code, w.Body)
-	}
-	s.await(v1+"status", fields{"pending": "[]"})
+	s.act("revocations", `{"phones":["phone-3","phone-4","phone-3"]}`)
 	s.stop()
 	s.replace()
 	s.await(v1+"status", fields{"stamping": "true", "unheard": "[]"})

@@ -28,7 +28,7 @@ const (
 	smallBytes      = 64 << 10
 	smallChartBytes = 512 << 10
 	// How many bytes of larger ones are in hand at once. A write is copied several times on its way to the disk.
-	largeWriteBytes = 16 << 20
+	largeWriteBytes = 2 * event.MaxLine
 	largeChartBytes = 112 << 20
 	// abridgedChartBytes is the most that the end of a chart takes, however long the chart is.
 	abridgedChartBytes = 36 << 20

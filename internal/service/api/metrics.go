@@ -38,6 +38,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g.set("spare", "1 if this server follows another.", count(role.Spare))
 	g.set("spares", "Servers that stand by for this one.", len(role.Spares))
 	g.set("disk_failing", "1 while the disk refuses writes.", count(role.DiskError != ""))
+	if role.Site != nil {
+		g.set("site_silent_seconds", "How long a mirror has not heard its site.", role.Site.SilentS)
+		g.set("site_silent", "1 while that is long enough for its alarm.", count(role.Site.Alarm))
+	}
 	if role.USB != nil {
 		g.set("usb_copy_current", "1 if the USB copy has all that the server has.", count(role.USB.State == usbcopy.Current))
 	}

@@ -96,6 +96,7 @@ func TestAListThatARevokedTokenBringsIsFlagged(t *testing.T) {
 	for _, name := range []string{"phone-0", "phone-1", "phone-2"} { // so that it is not rebuilding
 		check(s.api.do(t.Context(), func(core *server.Server) { check(core.WriteOffPhone(name, true)) }))
 	}
+	s.await("/api/v1/status", fields{"state": "whole"})
 	s.api.waits.safe = 0
 	s.expect(request{path: "/api/v1/patient-lists", role: token.Write, body: "Wristband,Name\nP-9,Omar\n"}, http.StatusAccepted, nil)
 	leaked := roster.Token{Hash: token.HashOf(s.secrets[token.Write]), Name: "write", Revoked: true}

@@ -27,8 +27,11 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 		s.phones[0].SetAwake(true)
 		s.await(v1+"status", fields{"state": "whole"})
 	})
+	looks := 0
 	s.api.cases = indexOn(backendFunc(func(ctx context.Context, f func(*server.Server)) error {
-		defer allergyComes()
+		if looks++; looks > 1 { // the first only finds that the board cannot be early
+			defer allergyComes()
+		}
 		return s.api.host.Do(ctx, f)
 	}), memstore.NewFileCache())
 	board := request{path: v1 + "board?partial"}

@@ -72,6 +72,7 @@ paths:
       parameters:
         - { name: ward, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
       responses:
         "200":
           description: The board
@@ -85,6 +86,7 @@ paths:
                     properties:
                       patients: { type: array, items: { $ref: "#/components/schemas/Summary" } }
                       unread: { type: integer, description: "With ?partial, how many charts are yet to be read. Any of them may belong on the list." }
+                      early: { type: boolean, description: "It was made in a rebuild, from what care needs of the charts that are in use or were written on today." }
         default: { $ref: "#/components/responses/Refusal" }
 
   /blood:
@@ -96,6 +98,7 @@ paths:
         - { name: in_stock, in: query, allowEmptyValue: true, description: "Only the units that can be given now, with no caution.", schema: { type: boolean } }
         - { name: donation, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
       responses:
         "200":
           description: The units
@@ -109,6 +112,7 @@ paths:
                     properties:
                       units: { type: array, items: { $ref: "#/components/schemas/Unit" } }
                       unread: { type: integer, description: "With ?partial, how many charts are yet to be read. Any of them may belong on the list." }
+                      early: { type: boolean, description: "It was made in a rebuild, from what care needs of the charts that are in use or were written on today." }
         default: { $ref: "#/components/responses/Refusal" }
 
   /changes:
@@ -254,6 +258,8 @@ paths:
                   server: { type: integer }
                   one_phone: { type: integer }
                   two_phones: { type: integer }
+                  can_lose: { type: integer, description: How many phones could go with the server and lose no record that is in shares. Absent while there is none. }
+                  newest_can_lose: { type: integer, description: The same for the records that are not in shares yet. }
                   warnings: { $ref: "#/components/schemas/Texts" }
         default: { $ref: "#/components/responses/Refusal" }
 
@@ -302,6 +308,46 @@ paths:
                     properties:
                       download: { $ref: "#/components/schemas/Link" }
                       sha256: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /network:
+    get:
+      operationId: getNetwork
+      summary: This server's address, and the site's Wi-Fi if that has been noted
+      x-role: operator
+      responses:
+        "200":
+          description: The network
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [address, wifi, password]
+                properties: { address: { type: string }, wifi: { type: string }, password: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /wifi:
+    post:
+      operationId: setWiFi
+      summary: Note the name and password of the site's Wi-Fi, for the poster and for a new router
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [name], properties: { name: { type: string }, password: { type: string } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /calls:
+    post:
+      operationId: callPhones
+      summary: Do as serve --call-phones does, until this server stops
+      x-role: operator
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Refusal" }
 
   /invitations:
@@ -428,6 +474,10 @@ paths:
       parameters:
         - { name: Referral-Code, in: header, required: true, schema: { type: string } }
         - { name: ward, in: query, description: The ward whose board is to have the patient., schema: { type: string } }
+        - name: answer
+          in: query
+          description: Each is WRISTBAND=same, different or cannot_tell, and says whether that chart is the referred patient's.
+          schema: { type: array, items: { type: string } }
         - { name: dry_run, in: query, description: "Say what the file holds, and write nothing.", schema: { type: boolean } }
       requestBody:
         required: true
@@ -471,6 +521,7 @@ paths:
         - { name: day, in: query, description: "In the site's zone. The default is today.", schema: { type: string, format: date } }
         - { name: format, in: query, schema: { type: string, enum: [json, csv] } }
         - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/complete"
       responses:
         "200":
           description: The report
@@ -488,6 +539,7 @@ paths:
                       zone: { type: string }
                       made: { type: string, format: date-time }
                       ended: { type: boolean }
+                      early: { type: boolean, description: "It was made in a rebuild, from what care needs of the charts that are in use or were written on today." }
                       standing_text: { type: string }
                       age_bands: { $ref: "#/components/schemas/Texts" }
                       rows: { $ref: "#/components/schemas/ReportRows" }
@@ -588,6 +640,29 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /forms:
+    get:
+      operationId: getForms
+      summary: The latest version of each of the site's forms, with the shipped ones and those that are retired
+      x-role: read
+      responses:
+        "200":
+          description: A FHIR Bundle of Questionnaires
+          content: { application/json: { schema: { type: object, additionalProperties: true } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: loadForms
+      summary: Add forms, or replace those with the same ids. A refusal names each part that is not supported.
+      x-role: operator
+      requestBody:
+        required: true
+        description: A FHIR Questionnaire, or a Bundle of them.
+        content: { application/json: { schema: { type: object, additionalProperties: true } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /drug-classes:
     get:
       operationId: getDrugClasses
@@ -644,6 +719,50 @@ paths:
         default: { $ref: "#/components/responses/Refusal" }
     post:
       operationId: setBeds
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /tests:
+    get:
+      operationId: getTests
+      summary: The tests that staff can request, with their units and critical limits
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setTests
+      summary: Replace that table
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /order-sets:
+    get:
+      operationId: getOrderSets
+      summary: The drugs that are given or ordered together
+      x-role: read
+      responses:
+        "200":
+          description: The table
+          content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: setOrderSets
       summary: Replace that table
       x-role: operator
       requestBody:
@@ -915,6 +1034,26 @@ paths:
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /server-names:
+    post:
+      operationId: nameServer
+      summary: Name a server as the site's own, so that it is not announced as new
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, name]
+              properties:
+                key: { type: string, description: "As the status lists it, or its first eight digits" }
+                name: { type: string, description: "An empty one takes the name back" }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /server-revocations:
     post:
       operationId: revokeServer
@@ -933,6 +1072,106 @@ paths:
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /site-loss:
+    get:
+      operationId: getSiteLoss
+      summary: How far this server has come in taking the place of a lost site, and which devices are calling
+      x-role: operator
+      responses:
+        "200":
+          description: The stage, and the phones and servers that are not revoked
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      operationId: takeLossStep
+      summary: Take one step of that. The server may restart before it answers `begin` or `cancel`. Repeat `finish` until the stage is `done`.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [step, kit]
+              properties:
+                step: { type: string, enum: [begin, cancel, preview, choose, finish] }
+                kit: { type: string, description: "The text of the site's kit" }
+                at: { type: string, description: "When a device may first have been taken: RFC 3339, or 14:30 or 2027-03-01 14:30 in the site's zone" }
+                phones: { type: array, items: { type: string }, description: "Those that are safe" }
+                servers: { type: array, items: { type: string }, description: "Those that are safe" }
+                go_on: { type: boolean, description: "Stop waiting for survivors that have not connected" }
+      responses:
+        "200":
+          description: The same as a read. A preview adds `consequences`, and `finish` says why it is `waiting`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /site-loss-report:
+    get:
+      operationId: getLossReport
+      summary: What is known lost, what to do next, and which charts are still to be checked
+      x-role: operator
+      responses:
+        "200":
+          description: The report as of now
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /mirror-addresses:
+    post:
+      operationId: setMirrorAddresses
+      summary: Have the site call its mirrors at these addresses, and no others
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [addresses]
+              properties:
+                addresses: { type: array, maxItems: 4, items: { type: string } }
+      responses:
+        "204": { $ref: "#/components/responses/Done" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /evacuations:
+    post:
+      operationId: evacuate
+      summary: Pack the referral of every patient in care, under one code
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ward: { type: string, description: "Only this ward's patients" }
+                to: { type: string }
+                reason: { type: string }
+                contact: { type: string }
+                sender: { type: string }
+      responses:
+        "200":
+          description: The pack's `id`, its `code` and its `patients`. One who could not be packed has a `problem`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /evacuations/{id}:
+    get:
+      operationId: getEvacuationPack
+      summary: Fetch the last pack that was made
+      x-role: write
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: A zip file of referrals, each of which `/admissions` takes
+          content: { application/zip: { schema: { type: string, format: binary } } }
         default: { $ref: "#/components/responses/Refusal" }
 
   /handovers:
@@ -974,6 +1213,36 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/CheckedArchive" } } }
         default: { $ref: "#/components/responses/Refusal" }
 
+  /pieces:
+    get:
+      operationId: savePieces
+      summary: The phones' shares of missing records, to keep beside a closed mission's archive
+      x-role: operator
+      responses:
+        "200":
+          description: The file, which POST /handovers takes in
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Refusal" }
+
+  /piece-checks:
+    post:
+      operationId: checkPieces
+      summary: Read a file of pieces back, so that the phones whose shares it has may erase themselves
+      x-role: operator
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: How many of the server's pieces are still in no file
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unsaved_pieces]
+                properties: { unsaved_pieces: { type: integer } }
+        default: { $ref: "#/components/responses/Refusal" }
+
   /closing:
     get:
       operationId: getClosing
@@ -990,6 +1259,7 @@ paths:
                 properties:
                   checked: { $ref: "#/components/schemas/CheckedArchive" }
                   unarchived: { type: integer, description: Entries that are in no checked archive. }
+                  unsaved_pieces: { type: integer, description: Shares of missing records that are in no checked file of pieces. }
         default: { $ref: "#/components/responses/Refusal" }
     post:
       operationId: closeMission
@@ -1004,7 +1274,7 @@ paths:
   /write-offs:
     post:
       operationId: writeOff
-      summary: Stop waiting for a phone, or for all that is missing now
+      summary: Stop waiting for some phones, or for all that is missing now
       x-role: operator
       requestBody:
         required: true
@@ -1012,7 +1282,11 @@ paths:
           application/json:
             schema:
               type: object
-              properties: { phone: { type: string }, gaps: { type: boolean }, undo: { type: boolean } }
+              properties:
+                phone: { type: string }
+                phones: { type: array, items: { type: string } }
+                gaps: { type: boolean }
+                undo: { type: boolean }
       responses:
         "204": { $ref: "#/components/responses/Done" }
         "202": { $ref: "#/components/responses/Pending" }
@@ -1227,7 +1501,7 @@ components:
     complete:
       name: complete
       in: query
-      description: Do not take a chart in use early.
+      description: Do not take an early answer, or one for which only the charts in use have been read.
       schema: { type: boolean }
     last:
       name: last
@@ -1316,6 +1590,9 @@ components:
         state: { type: string, enum: [stamped, safe] }
         copies: { type: integer, description: How many phones hold it. }
         done: { type: boolean }
+        read_as:
+          type: object
+          description: The fields that a FHIR body was translated into. An order has `unread_timing` if its timing was not understood.
 
     Change:
       allOf:
@@ -1492,6 +1769,7 @@ components:
         until: { type: integer, format: int64, description: The order's end. After it the dose is no longer wanted. }
         allergy: { type: string }
         why: { type: string, description: As an order's `unknown_why`. }
+        ask: { $ref: "#/components/schemas/Texts" }
 
     Order:
       type: object
@@ -1523,13 +1801,22 @@ components:
         due_at: { type: integer, format: int64 }
         doses_unknown: { type: boolean, description: It may have a later dose than the chart shows. }
         unknown_why: { type: string, enum: [lost, rebuilding, unheard, offline, unfiled, parted, timing, clock] }
+        ask: { type: array, items: { type: string }, description: The first three silent phones that may hold such a dose. }
         expected_at: { type: integer, format: int64, description: When it would be due if it has no later dose. }
         not_before: { type: integer, format: int64, description: When an as-needed order next allows a dose. }
         recent_doses: { type: array, items: { $ref: "#/components/schemas/Object" } }
         running_since: { type: integer, format: int64 }
         running_rate: { type: string }
 
-    DrugTable: { type: object, required: [table], properties: { table: { type: string } } }
+    DrugTable:
+      type: object
+      required: [table]
+      properties:
+        table: { type: string }
+        gaps:
+          type: array
+          items: { type: string }
+          description: What the forms cannot check until the table is completed. It is ignored when a table is set.
 
     ReportItems: { type: object, required: [table], properties: { table: { type: string } } }
 
@@ -1592,6 +1879,28 @@ components:
         records: { type: integer }
         new: { type: integer, description: How many of the records this site did not have. }
         unsafe: { type: integer }
+        referred: { $ref: "#/components/schemas/ReferredPerson" }
+        questions:
+          type: array
+          description: The charts that may be the patient's. With no answer, the patient is taken in apart from each, with an alert or a task.
+          items: { $ref: "#/components/schemas/ReferredPerson" }
+    ReferredPerson:
+      type: object
+      required: [wristband, allergies]
+      properties:
+        wristband: { type: string }
+        name: { type: string }
+        alias: { type: string }
+        sex: { type: string }
+        age: { type: string }
+        born: { type: string }
+        blood_group: { type: string }
+        complaint: { type: string }
+        allergies: { type: array, items: { type: string } }
+        place: { type: object }
+        arrived: { type: integer, format: int64 }
+        discharged: { type: string }
+        answer: { type: string, enum: [same, different, cannot_tell] }
     PatientList:
       type: object
       required: [columns, notes, patients, unsafe]

@@ -7,8 +7,8 @@ import (
 
 	"github.com/skip2/go-qrcode"
 
-	"lifeboat/internal/core/admission"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/control"
@@ -131,6 +131,14 @@ func (a *api) revokeServer(w http.ResponseWriter, r *http.Request) error {
 	return a.act(w, r, func(s *server.Server) error { return control.RevokeServerOn(s, k.Root(), in.Key) })
 }
 
+func (a *api) nameServer(w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Key, Name string }
+	if err := reply.Decode(w, r, &in); err != nil {
+		return err
+	}
+	return a.act(w, r, func(s *server.Server) error { return control.NameServerOn(s, in.Key, in.Name) })
+}
+
 func (a *api) retire(w http.ResponseWriter, r *http.Request) error {
 	var in struct{ Phone string }
 	if err := reply.Decode(w, r, &in); err != nil {
@@ -167,22 +175,26 @@ func (a *api) confirmRoster(w http.ResponseWriter, r *http.Request) error {
 	return a.act(w, r, (*server.Server).ConfirmRoster)
 }
 
-// writeOff takes a phone's name, or all the gaps that there are now.
+// writeOff takes a phone's name, several, or all the gaps that there are now.
 func (a *api) writeOff(w http.ResponseWriter, r *http.Request) error {
 	var in struct {
 		Phone      string
+		Phones     []string
 		Gaps, Undo bool
 	}
 	if err := reply.Decode(w, r, &in); err != nil {
 		return err
 	}
-	if (in.Phone != "") == in.Gaps {
-		return reply.Errorf(http.StatusBadRequest, `give either a "phone" or "gaps": true`)
+	if in.Phone != "" {
+		in.Phones = append(in.Phones, in.Phone)
+	}
+	if (len(in.Phones) > 0) == in.Gaps {
+		return reply.Errorf(http.StatusBadRequest, `give either a "phone", some "phones" or "gaps": true`)
 	}
 	return a.act(w, r, func(s *server.Server) error {
 		if in.Gaps {
 			return s.WriteOffGap(s.EveryPosition(), !in.Undo)
 		}
-		return s.WriteOffPhone(in.Phone, !in.Undo)
+		return s.WriteOffPhones(in.Phones, !in.Undo)
 	})
 }

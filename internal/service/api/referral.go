@@ -38,6 +38,7 @@ func (a *api) admit(w http.ResponseWriter, r *http.Request) error {
 	}
 	admitted, err := control.Admit(r.Context(), a.host, control.AdmitRequest{
 		File: file, Code: r.Header.Get("Referral-Code"), Ward: r.URL.Query().Get("ward"), DryRun: dryRun, By: by, Patience: a.waits.safe,
+		Answers: referral.ParseAnswers(r.URL.Query()["answer"]),
 	})
 	switch {
 	case err != nil:

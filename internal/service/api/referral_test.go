@@ -92,10 +92,10 @@ func TestAReferralIsIncompleteWhileOneOfItsRecordsAwaitsReview(t *testing.T) {
 	s := newSite(t, 3, server.Config{})
 	s.write(0, line("P-1", "register", `{"name":"Amal"}`), line("P-2", "register", `{"name":"Ben"}`))
 	check(s.host.Do(t.Context(), func(srv *server.Server) {
-		check(srv.ImportForReview(event.Event{
+		check(srv.ImportUndecided(event.Event{
 			ID: event.ID{Phone: 9, Boot: 1, Counter: 1}, Time: 1, Kind: "allergy", Body: []byte(`{"substance":"penicillin"}`),
 			Entities: []event.Entity{{Type: "patient", Key: "p1"}},
-		}))
+		}, event.Position{}))
 	}))
 	s.await(v1+"charts/patient/P-2", fields{"standing.state": "whole"})
 	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, http.StatusOK, fields{"complete": "false"})

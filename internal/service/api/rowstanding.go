@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/charts"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 )
@@ -63,7 +63,7 @@ func (a *api) judgeRows(ctx context.Context, list cases.List) (func(row int) row
 func standingOfEveryRow(list cases.List) (_ rowStanding, alike bool) {
 	site := list.Standing
 	switch {
-	case list.RowsStale:
+	case list.RowsStale || list.Early:
 		return rowStanding{State: server.Rebuilding, MayLack: true}, true
 	case !site.Unsettled() && site.Missing == 0 && len(site.Except) == 0:
 		return rowStanding{State: site.State}, true

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -64,7 +65,7 @@ func newSite(t testing.TB, phones int, settings server.Config) *site {
 		settings.Care = cases.Care()
 	}
 	s := &site{t: t, kit: must(kit.New("Ridge", nil, time.Now(), rand.Reader))}
-	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings}
+	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings, PauseAfter: time.Hour}
 	check(folder.Init(s.cfg.Dir, s.kit))
 	s.serve()
 	for i := range phones {
@@ -105,7 +106,7 @@ func (s *site) enrol(name string) {
 
 func (s *site) startPhone(st *memstore.Store) {
 	s.disks = append(s.disks, st)
-	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour, MaxAge: s.maxAge}))
+	engine := must(phone.Open(st, phone.Config{Budget: 1 << 30, SyncPeriod: time.Hour, MaxAge: s.maxAge, Strict: true}))
 	p := phonehost.Start(engine, phonehost.Config{Store: st, Dial: transport.Dialer{}.Dial})
 	s.t.Cleanup(p.Close)
 	check(p.Enrolled(s.t.Context()))
@@ -129,6 +130,21 @@ func (s *site) write(phone int, lines ...string) {
 	})
 }
 
+// stopOnceOutboxesAreEmpty is for a test that goes on to take pages from the phones. An author that has yet to hear that its
+// writes are safe would bring them back.
+func (s *site) stopOnceOutboxesAreEmpty() {
+	s.t.Helper()
+	s.eventually(func() (waiting string) {
+		for _, p := range s.phones {
+			if st := p.Status(); st.Local+st.Stamped > 0 {
+				waiting = "a write is still in its outbox"
+			}
+		}
+		return waiting
+	})
+	s.stop()
+}
+
 // A request is a GET, or a POST if it has a body. Its token is an operator's unless it names another role.
 type request struct {
 	method, path, body, key string
@@ -139,6 +155,13 @@ type request struct {
 }
 
 const nobody token.Role = "nobody"
+
+// The room for exports and searches belongs to the process, and whoever waits two seconds for it is refused. All the tests'
+// servers share that room, so their requests take turns before they ask. Two at once leave enough for the long charts.
+var (
+	takesBulk = regexp.MustCompile(`^/api/v1/(export|archive-checks|records)\b`)
+	bulkTurns = make(chan struct{}, 2)
+)
 
 func (s *site) do(in request) *httptest.ResponseRecorder {
 	if in.method == "" && in.body != "" {
@@ -157,6 +180,10 @@ func (s *site) do(in request) *httptest.ResponseRecorder {
 	if in.unread {
 		w.Body = nil
 	}
+	if takesBulk.MatchString(in.path) {
+		bulkTurns <- struct{}{}
+		defer func() { <-bulkTurns }()
+	}
 	s.mux.ServeHTTP(w, r)
 	if err := s.undescribed(r, w); err != nil {
 		s.t.Errorf("%s: the answer is not as openapi.yaml says: %.1000v", in.path, err)
@@ -164,7 +191,19 @@ func (s *site) do(in request) *httptest.ResponseRecorder {
 	return w
 }
 
-// fields maps gjson paths to text that their values must contain. The empty path is the whole answer.
+// act makes an operator's change, and returns once that is safe. A server rightly answers 202 if its phones are late.
+func (s *site) act(route, body string) {
+	s.t.Helper()
+	switch w := s.do(request{path: v1 + route, body: body}); w.Code {
+	case http.StatusNoContent:
+	case http.StatusAccepted:
+		s.await(v1+"status", fields{"pending.#": "0"})
+	default:
+		s.t.Fatalf("%s: %d %s", route, w.Code, w.Body)
+	}
+}
+
+// fields maps gjson paths to text that their values must contain, or to their numbers. The empty path is the whole answer.
 type fields map[string]string
 
 // mismatch says how an answer differs from what is wanted, or nothing.
@@ -173,11 +212,12 @@ func mismatch(w *httptest.ResponseRecorder, status int, want fields) string {
 		return fmt.Sprintf("status %d, want %d: %.500s", w.Code, status, w.Body)
 	}
 	for path, text := range want {
-		got := w.Body.String()
+		got, isNumber := w.Body.String(), false
 		if path != "" {
-			got = gjson.Get(got, path).String()
+			value := gjson.Get(got, path)
+			got, isNumber = value.String(), value.Type == gjson.Number
 		}
-		if !strings.Contains(got, text) {
+		if !strings.Contains(got, text) || isNumber && got != text { // or a wait for 0 would end at 10
 			return fmt.Sprintf("%q is %.500q, want %q, in %.2000s", path, got, text, w.Body)
 		}
 	}

@@ -32,13 +32,13 @@ func TestAHoleInAPhonesCountersIsListedAndMarksCharts(t *testing.T) {
 	s.expect(request{path: v1 + "missing"}, 200, fields{"named.0.id": skipped.String(), "named.0.author": "phone-3", "named.#": "1"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"": "may belong to this chart"})
 
-	s.do(request{path: v1 + "write-offs", body: `{"phone":"phone-3"}`})
+	s.act("write-offs", `{"phone":"phone-3"}`)
 	s.stop()
 	s.replace()
-	s.await(v1+"status", fields{"state": "gaps", "missing": "1"})
+	s.awaitHeard(fields{"state": "gaps", "missing": "1"})
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, fields{"patient.orders.0.due_state": "unknown"})
 
-	s.do(request{path: v1 + "write-offs", body: `{"gaps":true}`})
+	s.act("write-offs", `{"gaps":true}`)
 	time.Sleep(time.Until(stamped.Truncate(time.Second).Add(2 * time.Second))) // a stamp has only seconds
 	// An app's first write on a chart has seen nothing.
 	newcomer := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: 1}, Time: time.Now().UnixMilli(), Kind: "register", Body: []byte(`{}`)}

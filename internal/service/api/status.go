@@ -65,6 +65,9 @@ func (a *api) export(w http.ResponseWriter, r *http.Request) error {
 		return reply.With(http.StatusBadRequest, err)
 	}
 	format.Scratch = a.host.Dir()
+	if err := control.AwaitLastCheck(r.Context(), a.host); err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
 	snap, err := a.awaitSnapshot(r, (*server.Server).ExportSnapshot)
 	if err != nil {
 		return err

@@ -174,13 +174,26 @@ func (s *troubledSite) set(name, value string) {
 	})
 }
 
-func (s *troubledSite) post(path, body string) {
-	if w := s.do(request{path: v1 + path, body: body}); w.Code >= 300 {
-		s.t.Fatalf("%s: %d %s", path, w.Code, w.Body)
-	}
-}
-
 func (s *troubledSite) awaitWhole() { s.await(v1+"status", fields{"state": "whole"}) }
+
+// replaceWithAHole leaves a write on one sleeping phone, while another knows of a later position. It reports whether that made a gap.
+func (s *troubledSite) replaceWithAHole() bool {
+	s.write(0, line("X-1", "vitals", `{"pulse":80}`))
+	s.write(1, line("X-1", "vitals", `{"pulse":90}`))
+	s.stop()
+	s.phones[0].SetAwake(false)
+	s.replace() // whose history is less than the one that the summaries were made from
+	s.compare("a blank start")
+	var state server.State
+	s.eventually(func() (problem string) {
+		check(s.api.do(s.t.Context(), func(srv *server.Server) { state = srv.Status().State }))
+		if state != server.Gaps && state != server.CaughtUp {
+			problem = "the state is " + string(state)
+		}
+		return problem
+	})
+	return state == server.Gaps
+}
 
 type trouble struct {
 	name  string
@@ -199,7 +212,7 @@ var troubles = []trouble{
 	}},
 	{"a new zone", func(s *troubledSite) { s.set(roster.SettingZone, "Pacific/Auckland") }},
 	{"new classes of drugs", func(s *troubledSite) { s.set(roster.SettingDrugClasses, "odd: latex, morphine") }},
-	{"a phone in a new ward", func(s *troubledSite) { s.post("wards", `{"phone":"phone-1","ward":"Theatre"}`) }},
+	{"a phone in a new ward", func(s *troubledSite) { s.act("wards", `{"phone":"phone-1","ward":"Theatre"}`) }},
 	{"an enrolment", func(s *troubledSite) { s.enrol("newcomer") }},
 	{"a recall of blood", func(s *troubledSite) {
 		s.write(0, `{"type":"blood_unit","key":"B-1","kind":"blood_discard","body":{}}`)
@@ -207,7 +220,7 @@ var troubles = []trouble{
 	{"a merge of a unit's two patients", func(s *troubledSite) {
 		s.write(0, `{"type":"patient","key":"X-2","also":[{"type":"patient","key":"X-3"}],"kind":"merge","body":{"into":"X-3"}}`)
 	}},
-	{"a revocation", func(s *troubledSite) { s.post("revocations", `{"phone":"phone-3"}`) }},
+	{"a revocation", func(s *troubledSite) { s.act("revocations", `{"phone":"phone-3"}`) }},
 	{"a restart", func(s *troubledSite) {
 		s.stop()
 		s.restart()
@@ -215,13 +228,10 @@ var troubles = []trouble{
 		s.awaitWhole()
 	}},
 	{"holes that are filled", func(s *troubledSite) {
-		// A sync may have copied every earlier write. This one is on one phone, and another knows of a later position.
-		s.write(0, line("X-1", "vitals", `{"pulse":80}`))
-		s.write(1, line("X-1", "vitals", `{"pulse":90}`))
-		s.stop()
-		s.phones[0].SetAwake(false)
-		s.replace() // whose history is less than the one that the summaries were made from
-		s.compare("a blank start")
+		for tries := 1; !s.replaceWithAHole() && tries < 4; tries++ { // a sync that was still due has copied the write
+			s.phones[0].SetAwake(true)
+			s.awaitWhole()
+		}
 		s.await(v1+"status", fields{"state": "gaps"})
 		s.compare("a rebuild with holes")
 		s.phones[0].SetAwake(true)
@@ -248,7 +258,7 @@ func TestStoredAnswersEqualAFreshFolds(t *testing.T) {
 			for n := range uint64(6) {
 				s.wards = append(s.wards, clinictest.NewWard(seed*10+n))
 			}
-			s.post("wards", `{"phone":"phone-3","ward":"A"}`)
+			s.act("wards", `{"phone":"phone-3","ward":"A"}`)
 			given := `{"type":"patient","key":%q,"also":[{"type":"blood_unit","key":%q}],"kind":"transfusion","body":{}}`
 			s.write(0, line("X-1", "register", `{"ward":"A"}`), line("X-1", "move", `{"ward":"Theatre"}`), line("X-1", "allergy", `{"substance":"latex"}`),
 				fmt.Sprintf(given, "X-1", "B-1"), fmt.Sprintf(given, "X-2", "B-2"), fmt.Sprintf(given, "X-3", "B-2"))
@@ -302,7 +312,7 @@ func TestNoOldChartIsFoldedAgainForARestartAnEnrolmentOrANewWard(t *testing.T) {
 	s.restart()
 	s.await(v1+"status", fields{"state": "whole"})
 	s.enrol("newcomer")
-	s.do(request{path: v1 + "wards", body: `{"phone":"newcomer","ward":"Theatre"}`})
+	s.act("wards", `{"phone":"newcomer","ward":"Theatre"}`)
 	if unread, keys := unreadAtOnce(t, s.api.cases); unread > 0 || !slices.Equal(keys, []string{"P-1"}) {
 		t.Errorf("the board has %v, with %d charts unread", keys, unread)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/labs"
+	"lifeboat/internal/clinic/ordersets"
 	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -24,19 +26,27 @@ var (
 	drugClasses = siteTable{roster.SettingDrugClasses, drugs.DefaultClasses}
 	scores      = siteTable{roster.SettingScores, earlywarning.DefaultTable}
 	beds        = siteTable{roster.SettingBeds, surge.EmptyBedTable}
+	labTests    = siteTable{roster.SettingTests, labs.DefaultTable}
+	orderSets   = siteTable{roster.SettingOrderSets, ordersets.EmptyTable}
 )
 
 type siteTableText struct {
 	Table *string `json:"table"`
+	// Gaps says what the forms cannot check until the table is completed. It is ignored when a table is set.
+	Gaps []string `json:"gaps,omitempty"`
 }
 
 func (a *api) showSiteTable(t siteTable) reply.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var text string
-		if err := a.do(r.Context(), func(s *server.Server) { text = cmp.Or(s.Roster().Setting(t.setting), t.otherwise) }); err != nil {
+		var setUp control.SetUp
+		err := a.do(r.Context(), func(s *server.Server) {
+			text, setUp = cmp.Or(s.Roster().Setting(t.setting), t.otherwise), control.SetUpOf(s.Roster())
+		})
+		if err != nil {
 			return err
 		}
-		return reply.JSON(w, http.StatusOK, siteTableText{&text})
+		return reply.JSON(w, http.StatusOK, siteTableText{&text, setUp.Gaps(t.setting)})
 	}
 }
 

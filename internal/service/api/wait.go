@@ -98,6 +98,14 @@ func (a *api) awaitSite(r *http.Request) (*server.Snapshot, error) {
 	return a.awaitSnapshot(r, (*server.Server).Snapshot)
 }
 
+// awaitCurrent is awaitSite for a read that can do with the current charts, once a test says that those can be given early.
+func (a *api) awaitCurrent(r *http.Request, canBeEarly func(*server.Server) bool) error {
+	return a.awaitSettled(r, func() (st server.Standing, early bool, err error) {
+		err = a.do(r.Context(), func(s *server.Server) { st, early = s.Snapshot().Standing(), canBeEarly(s) })
+		return st, early, err
+	})
+}
+
 func (a *api) awaitSnapshot(r *http.Request, take func(*server.Server) *server.Snapshot) (snap *server.Snapshot, err error) {
 	err = a.awaitSettled(r, func() (st server.Standing, _ bool, err error) {
 		err = a.do(r.Context(), func(s *server.Server) { snap = take(s); st = snap.Standing() })

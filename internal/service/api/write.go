@@ -3,11 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/core/terms"
+	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
@@ -21,6 +24,8 @@ type receipt struct {
 	State    event.State    `json:"state"`
 	Copies   int            `json:"copies"` // on phones
 	Done     bool           `json:"done"`
+	// ReadAs has the fields that a FHIR body was translated into, so that its sender sees at once what was not understood.
+	ReadAs json.RawMessage `json:"read_as,omitempty"`
 }
 
 func (a *api) write(w http.ResponseWriter, r *http.Request) error {
@@ -36,11 +41,15 @@ func (a *api) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := a.matchLabels(r.Context(), by, write, after); err != nil {
+		return err
+	}
 	id, err := a.submit(r.Context(), by, key, write, after)
 	if err != nil {
 		return err
 	}
 	got, err := a.awaitCopies(r.Context(), id)
+	got.ReadAs = translationOf(write)
 	switch {
 	case err != nil:
 		return err
@@ -52,12 +61,21 @@ func (a *api) write(w http.ResponseWriter, r *http.Request) error {
 	return reply.JSON(w, http.StatusAccepted, got)
 }
 
+func translationOf(write event.Write) json.RawMessage {
+	r := record.Draft(write.Kind, write.Body)
+	r.Time = time.Now().UnixMilli()
+	return r.Translation()
+}
+
 func parseWrite(w http.ResponseWriter, r *http.Request) (key string, write event.Write, err error) {
 	body, err := reply.Body(w, r, event.MaxLine)
 	if err != nil {
 		return "", write, err
 	}
 	write, err = event.ParseWrite(body)
+	if errors.Is(err, event.ErrTooLarge) {
+		return "", write, reply.With(http.StatusRequestEntityTooLarge, err)
+	}
 	if err != nil {
 		return "", write, reply.With(http.StatusBadRequest, err)
 	}

@@ -3,7 +3,6 @@
 package app
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
@@ -32,7 +32,6 @@ import (
 
 const (
 	joinTimeout = 20 * time.Second
-	cacheShare  = 6 // the filed charts and the board take one part in this many of the budget
 )
 
 var errNotJoined = phrase.Error("refusal.notJoined")
@@ -44,9 +43,13 @@ type Config struct {
 	Erased func() bool  // if set, reports that Store is gone for good
 	Shred  func() error // if set, destroys the keys of all that has been deleted from both stores
 	Dial   transport.Dialer
-	Budget int64  // bytes in both stores; by default, the engine's
+	Budget int64  // bytes in both stores; by default, what Allowance gives, or else the engine's
 	Origin string // where the app was loaded from, which is tried as a server's address
 	Zone   string // the name of the phone's own time zone
+	// Allowance, if set, works out a budget from the device's storage as it is now. It may wait.
+	Allowance func() int64
+	// Reserve is as in phonehost.Config. With it, the budget falls when the storage refuses a write.
+	Reserve func(bytes int64) error
 	// DialHub, if set, opens links to native phones, so that writes are copied and seen while there is no server.
 	DialHub transport.Dialer
 	// Clock times the phone's records. The default is the system's.
@@ -61,32 +64,40 @@ type Config struct {
 // An App is one phone's app. Its methods are safe for concurrent use, and none holds the others up while it waits
 // for a sync or a server.
 type App struct {
-	cfg Config
+	cfg          Config
+	hooks        Hooks                 // none, but in a Guest
+	resubscribed resubscription        // likewise
+	recount      recount               // likewise
+	putOff       map[event.Entity]bool // likewise
 
-	working      sync.Mutex // held for the whole of a Work, so that no sync takes half of a save
-	mu           sync.Mutex
-	host         *phonehost.Host   // nil until the phone has an identity
-	stopServing  func()            // from Config.StartHost
-	chartCache   *chartcache.Cache // see files
-	cache        store.Store       // see usableCache
-	ownWrites    ownWrites
-	void         event.Spans // the positions that servers' revocations keep out of the history
-	board        *board
-	others       otherWards
-	answers      map[event.Entity]*answer // the server's word on the charts that were asked for
-	open         opened
-	visits       visits
-	version      int // changes whenever a screen may have to
-	pace         pace
-	listed       listed
-	behind       behind
-	saving       saving
-	stampedQuery stampedQuery
-	checking     []event.Entity          // the charts that a form was last checked against
-	typed        []string                // a server's address, from the user
-	lastZone     *time.Location          // see zone
-	lackedSaved  bool                    // see noticeLackOfSaved
-	lastPosts    map[event.PhoneID]int64 // when each phone wrote the newest of its posts that have come
+	working       sync.Mutex // held for the whole of a Work, so that no sync takes half of a save
+	mu            sync.Mutex
+	host          *phonehost.Host   // nil until the phone has an identity
+	stopServing   func()            // from Config.StartHost
+	chartCache    *chartcache.Cache // see files
+	cache         store.Store       // see usableCache
+	allowance     allowance
+	ownWrites     ownWrites
+	void          event.Spans // the positions that servers' revocations keep out of the history
+	board         *board
+	others        otherWards
+	takesRequests bool                     // it has shown a worklist since it started
+	answers       map[event.Entity]*answer // the server's word on the charts that were asked for
+	open          opened
+	version       int // changes whenever a screen may have to
+	pace          pace
+	listed        listed
+	behind        behind
+	wardNews      wardNews
+	saving        saving
+	pictures      heldPictures
+	stampedQuery  stampedQuery
+	colleagues    colleagues
+	subscription  subscription
+	typed         []string                // a server's address, from the user
+	lastZone      *time.Location          // see zone
+	lackedSaved   bool                    // see noticeLackOfSaved
+	lastPosts     map[event.PhoneID]int64 // when each phone wrote the newest of its posts that have come
 
 	chartsErased bool                   // since a server said that the phone is revoked, or may not read
 	encrypted    map[runstore.Item]bool // the runs that it was given while it was a holder
@@ -94,10 +105,7 @@ type App struct {
 
 // Open starts the app on whatever its stores hold.
 func Open(cfg Config) (*App, error) {
-	cache := usableCache(cfg.Cache)
-	a := &App{cfg: cfg, cache: cache, board: loadBoard(cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
-	a.visits = loadVisits(cache)
-	a.lastPosts = map[event.PhoneID]int64{}
+	a := newApp(cfg)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.start(); err != nil && !errors.Is(err, phone.ErrNotEnrolled) {
@@ -106,31 +114,42 @@ func Open(cfg Config) (*App, error) {
 	return a, nil
 }
 
+func newApp(cfg Config) *App {
+	cache := usableCache(cfg.Cache)
+	a := &App{cfg: cfg, cache: cache, board: loadBoard(cache), answers: map[event.Entity]*answer{}, encrypted: map[runstore.Item]bool{}}
+	a.allowance = cfg.allowance()
+	a.lastPosts = map[event.PhoneID]int64{}
+	return a
+}
+
 func (a *App) start() error {
 	p, err := phonehost.OpenEngine(a.cfg.Store, phone.Config{
-		FormsEndWithBoot: true, Zone: knownZone(a.cfg.Zone), Budget: a.budget() - a.budget()/cacheShare,
+		FormsEndWithBoot: true, Zone: knownZone(a.cfg.Zone), Budget: a.roomForEngine(), LeastBudget: a.leastForEngine(),
 		SyncPeriod: a.cfg.SyncPeriod, CopiedWhileRunning: a.cfg.CopiedWhileRunning,
 	})
 	if err != nil {
 		return err
 	}
-	p.SetOpened(a.visits.opened())
-	a.pace.asOf = p.Status().AsOf
-	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
-	a.void = p.Roster().Void()
+	a.adopt(p)
 	a.host, a.stopServing = a.startHost(p, phonehost.Config{
 		Store: a.cfg.Store, Dial: a.cfg.Dial, Addresses: []string{a.cfg.Origin}, Discover: a.discover, Report: a.report,
-		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs, Topics: topics.Of,
+		Clock: a.cfg.Clock, DialPeer: a.cfg.DialHub, PeerURLs: direct.URLs, Topics: topics.Of, Reserve: a.cfg.Reserve,
 	})
 	return nil
 }
 
-func (a *App) budget() int64 { return cmp.Or(a.cfg.Budget, phone.DefaultBudget) }
+// adopt takes what the app needs to know of an engine before its first turn. The caller has the engine to itself.
+func (a *App) adopt(p *phone.Phone) {
+	a.pace.asOf = p.Status().AsOf
+	a.subscription = subscription{}
+	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
+	a.void = p.Roster().Void()
+}
 
 // files opens the chart cache when it is first wanted, which is after the board has been drawn.
 func (a *App) files() *chartcache.Cache {
 	if a.chartCache == nil {
-		a.chartCache = chartcache.Open(a.cache, int(a.budget()/cacheShare), a.touch)
+		a.chartCache = chartcache.Open(a.cache, int(a.roomForCharts()), a.touch)
 		a.chartCache.Exclude(a.void)
 		a.chartCache.Resume(a.ownWrites.self, now())
 		a.fileOutbox()
@@ -197,7 +216,9 @@ func (a *App) report(out phone.Output) {
 		}
 	}
 	for _, chart := range out.Charts {
-		a.takeChart(chart)
+		if !a.pictures.takeAnswer(chart) {
+			a.takeChart(chart)
+		}
 	}
 	if out.Peers.Posts && a.host != nil {
 		a.filePosts()
@@ -208,8 +229,12 @@ func (a *App) report(out phone.Output) {
 // touch notes that an entry was filed in a chart or, if there is none, that the chart changed in some other way.
 func (a *App) touch(entity event.Entity, e *event.Entry) {
 	a.behind.counted = false
+	a.noteForRecount(entity)
 	if e != nil {
 		a.behind.losses.noteEntry(e)
+	}
+	if e != nil && a.hooks.Filed != nil {
+		a.hooks.Filed(entity, e)
 	}
 	a.others.touch(entity)
 	a.touchLookalikes(entity, e)
@@ -217,25 +242,41 @@ func (a *App) touch(entity event.Entity, e *event.Entry) {
 	if a.open.touch(entity, a.unlessOwn(e)) || entity.Type == pictureType {
 		a.version++
 	}
+	came := a.arrivalOf(entity, e)
+	if came == unusual {
+		a.behind.noteFetched(entity)
+	}
 	switch {
+	case a.putsOff(entity, e):
 	case a.board.follows(entity, a.chartCache):
-		a.board.touch(entity, e, a.routine(e))
+		a.board.touch(entity, e, came)
 	case record.TypeOf(entity) != record.PatientType:
 	case e == nil || clinic.Amends(&e.Event) || record.KindOf(e.Kind) == record.KindRegister || record.KindOf(e.Kind) == record.KindMerge:
 		a.board.stale[entity] = true // for the names on its card, and the units that it was given
 	}
 }
 
-// routine reports whether an entry is another phone's, and has come in the ordinary way to a phone that is keeping up.
-func (a *App) routine(e *event.Entry) bool {
+// arrivalOf calls a stamped entry routine only if it has come in the ordinary way, to a phone that is keeping up, or
+// was here as a post.
+func (a *App) arrivalOf(entity event.Entity, e *event.Entry) arrival {
 	list, _ := a.chartCache.List()
-	return e != nil && e.Position.Term == a.pace.term && e.Position.Seq != 0 && a.listed.fresh() && !list.Header.Held.Has(e.Position)
+	switch {
+	case e == nil || e.Position.Seq == 0 && e.ID.Phone == a.ownWrites.self:
+		return unusual
+	case e.Position.Seq == 0:
+		return asPost
+	case a.chartCache.HadPost(entity, e):
+		return stampOfPost
+	case e.Position.Term != a.pace.term || !a.listed.fresh() || list.Header.Held.Has(e.Position):
+		return unusual
+	}
+	return synced
 }
 
 // site gives the fold the chart cache's charts and the roster's names. Its reads never fail: a chart that the disk cannot
 // give is behind, which the screen that shows it must say.
 func (a *App) site() clinic.Site {
-	return a.siteReading(func(entity event.Entity) ([]event.Entry, error) { return a.files().History(entity), nil })
+	return a.siteReading(func(entity event.Entity) ([]event.Entry, error) { return a.files().ToFold(entity), nil })
 }
 
 // strictSite is site for folds whose results are kept. It fails on such a chart.
@@ -251,7 +292,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		}
 		return m
 	}
-	unheard := sync.OnceValue(func() (terms map[event.Term][]event.Term) {
+	unheard := sync.OnceValue(func() (terms map[event.Term][]event.Unheard) {
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { terms = p.Roster().Unheard() })
 		return terms
 	})
@@ -267,11 +308,13 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
-		Unheard:     func(term event.Term) []event.Term { return unheard()[term] },
+		Unheard:     func(term event.Term) []event.Unheard { return unheard()[term] },
 		WrittenOff:  a.writtenOff(),
+		BlindSpells: a.blindSpells(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
 		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,
+		Relink:      order.Relink,
 		Zone:        a.zone(),
 		Drugs:       a.setting(roster.SettingDrugs),
 		DrugClasses: a.setting(roster.SettingDrugClasses),
@@ -282,6 +325,11 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 func (a *App) writtenOff() (lost event.Spans) {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { lost = p.Roster().WrittenOff() })
 	return lost
+}
+
+func (a *App) blindSpells() (spells []roster.BlindSpell) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { spells = p.Roster().BlindSpells() })
+	return spells
 }
 
 // bootOrder goes by the outbox, since boots are numbered at random and the clock may have been put back between two.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/phone"
@@ -163,11 +162,11 @@ func TestAProductCodeIsNeededOnlyToTellUnitsApart(t *testing.T) {
 	a, label := newOffline(t), `{"number":"G123498654321H","patient":"P"}`
 	receive := `{"type":"blood_unit","key":"G123498654321-%s","kind":"blood_receive","body":{}}`
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0336V00"))
-	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321-E0336V00" {
+	if check := a.checkUnit(label); check.Key != "G123498654321-E0336V00" {
 		t.Errorf("got %q", check.Key)
 	}
 	ask[event.ID](a, "write", fmt.Sprintf(receive, "E0701V00"))
-	if check := ask[blood.Check](a, "checkUnit", label); check.Key != "G123498654321" || !strings.Contains(english.Each(check.Warnings)[0], "could be") {
+	if check := a.checkUnit(label); check.Key != "G123498654321" || !strings.Contains(english.Each(check.Findings.Texts())[0], "could be") {
 		t.Errorf("it guessed between two units: %+v", check)
 	}
 }
@@ -176,7 +175,7 @@ func TestReceivingAUnitAgainDrawsAWarning(t *testing.T) {
 	a := newOffline(t)
 	warnings := func(code string) string {
 		label := fmt.Sprintf(`{"number":"G123498654321H","code":%q,"receiving":true}`, code)
-		return strings.Join(english.Each(ask[blood.Check](a, "checkUnit", label).Warnings), " ")
+		return strings.Join(english.Each(a.checkUnit(label).Findings.Texts()), " ")
 	}
 	first := warnings("")
 	ask[event.ID](a, "write", `{"type":"blood_unit","key":"G123498654321-E0336V00","kind":"blood_receive","body":{"group":"AB+","product":"red_cells"}}`)

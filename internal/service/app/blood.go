@@ -1,95 +1,57 @@
 package app
 
 import (
-	"cmp"
-	"encoding/json"
 	"slices"
-
-	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
-// A Label is what was typed or scanned from a blood unit, and what is about to be done with it. If nothing is, the unit is only looked up.
+// A Label is what was typed or scanned from a blood unit.
 type Label struct {
-	Number  string `json:"number"`
-	Code    string `json:"code"`
-	Patient string `json:"patient"` // who is to be given it
-	// Receiving says that the unit is about to be taken into stock, as Product.
-	Receiving bool   `json:"receiving"`
-	Product   string `json:"product"`
-	// Expires is the receipt's field of that name.
-	Expires json.RawMessage `json:"expires"`
-	// Moving says that the unit whose key is Number is about to go "out" of the cold store, "back" to it, or to be thrown "away".
-	Moving string `json:"moving"`
-	// At is when that was done, in Unix milliseconds, if it is being written up afterwards.
-	At int64 `json:"at"`
+	Number string `json:"number"`
+	Code   string `json:"code"`
 }
 
-// label gives the key that a label names, and the reasons not to go ahead.
-func (c *check) label(label Label) (found blood.Check, err error) {
-	if label.Patient == "" && label.Moving == "" && !label.Receiving {
-		return c.lookUp(label.Number)
+// checkUnit weighs a draft against the chart of its blood unit, and gives that unit's key. A draft of another kind has neither.
+func (a *App) checkUnit(draft *record.Record, label *Label) (key string, found finding.List, err error) {
+	site, at := a.site(), min(draft.At(), draft.Time)
+	if label == nil {
+		if !slices.Contains([]string{record.KindBloodHandover, record.KindBloodReturn, record.KindBloodDiscard}, draft.Kind) {
+			return "", nil, nil
+		}
+		u, err := site.Blood().Unit(draft.Key(record.UnitType))
+		if err != nil {
+			return "", nil, err
+		}
+		return u.Key, u.CheckMovement(draft.Kind, at), nil
 	}
-	at := min(cmp.Or(label.At, c.siteNow()), c.siteNow())
-	if label.Moving != "" {
-		found, err = checkMovement(c.site(), label, at)
+	if key, err = site.Blood().UnitKey(label.Number, label.Code); err != nil {
+		return "", nil, err
+	}
+	var check blood.Check
+	if draft.Kind == record.KindBloodReceive {
+		check, err = site.Blood().CheckReceipt(key, draft.Field("product"), blood.Expiry(draft.Get("expires"), site.Zone), at)
 	} else {
-		found, err = c.typedLabel(label, at)
+		who, _ := site.Summary(draft.Key(record.PatientType)) // reading the chart cache cannot fail
+		check, err = site.Blood().CheckTransfusion(key, who.BloodGroup, at, a.board.stock()...)
 	}
-	if err == nil {
-		found.Warnings = append(append(found.Warnings, c.doubtsOfUnit(found.Key)...), c.doubtsOfUnread()...)
-	}
-	return found, err
+	return check.Key, append(check.Findings, finding.Questions(blood.Unchecked(label.Number)...)...), err
 }
 
-func (c *check) typedLabel(label Label, at int64) (found blood.Check, err error) {
+// lookUpUnit fetches a donation if need be, and says so if the phone may lack some of it.
+func (c *check) lookUpUnit(number string) ([]phrase.Phrase, error) {
 	site := c.site()
-	key, err := site.Blood().UnitKey(label.Number, label.Code)
+	key, err := site.Blood().UnitKey(number, "")
 	if err != nil {
-		return found, err
+		return nil, err
 	}
-	if label.Receiving {
-		found, err = site.Blood().CheckReceipt(key, label.Product, blood.Expiry(gjson.ParseBytes(label.Expires), site.Zone), at)
-	} else {
-		who, _ := site.Summary(label.Patient) // reading the chart cache cannot fail
-		found, err = site.Blood().CheckTransfusion(key, who.BloodGroup, at, c.board.stock()...)
-		found.Warnings = append(found.Warnings, c.doubtsOfPatient(who)...)
-	}
-	found.Warnings = append(found.Warnings, blood.Unchecked(label.Number)...)
-	return found, err
-}
-
-// lookUp fetches a donation if need be, and warns only that the phone may lack some of it.
-func (c *check) lookUp(number string) (found blood.Check, err error) {
-	site := c.site()
-	found.Key, err = site.Blood().UnitKey(number, "")
-	if err != nil {
-		return found, err
-	}
-	found.Warnings = append([]phrase.Phrase{}, c.doubtsOfUnread()...)
-	if c.lacksUnit(found.Key, len(site.Kin(unit(found.Key))) > 0) {
-		found.Warnings = append(found.Warnings, partOfUnit)
-	}
-	return found, nil
-}
-
-func checkMovement(site clinic.Site, label Label, now int64) (blood.Check, error) {
-	u, err := site.Blood().Unit(label.Number)
-	if err != nil {
-		return blood.Check{}, err
-	}
-	switch label.Moving {
-	case "away":
-		return blood.Check{Key: u.Key, Warnings: u.DiscardWarnings()}, nil
-	case "back":
-		return blood.Check{Key: u.Key, Warnings: u.ReturnWarnings(now)}, nil
-	}
-	return blood.Check{Key: u.Key, Warnings: u.Cautions(now)}, nil
+	lacks := c.lacksUnit(key, len(site.Kin(unit(key))) > 0)
+	return phrase.Said(append(c.doubtsOfUnread(), phrase.When(lacks, partOfUnit))...), nil
 }
 
 // A Bag is a unit in a list.

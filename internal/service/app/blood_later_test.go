@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/service/english"
 )
 
@@ -17,8 +16,8 @@ func TestBloodThatIsWrittenUpLaterIsJudgedByItsOwnTime(t *testing.T) {
 	a.writeUnit(donation, "blood_handover", fmt.Sprintf(`{"to":"theatre","at":%d}`, left))
 	for _, use := range []string{`"number":"` + donation + `","moving":"back"`, `"number":"` + donation + `H","patient":"P"`} {
 		for at, want := range map[int64]int{0: 1, left + (20 * time.Minute).Milliseconds(): 0} {
-			if got := ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{%s,"at":%d}`, use, at)); len(got.Warnings) != want {
-				t.Errorf("%s at %d gives %q", use, at, english.Each(got.Warnings))
+			if got := a.checkUnit(fmt.Sprintf(`{%s,"at":%d}`, use, at)); len(got.Findings.Texts()) != want {
+				t.Errorf("%s at %d gives %q", use, at, english.Each(got.Findings.Texts()))
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
@@ -25,8 +24,8 @@ func (a offline) writeUnit(key, kind, body string) event.ID {
 // checks wants a label to name a key, with one warning that has some words, or with none.
 func (a offline) checks(code, use, key, warning string) {
 	a.t.Helper()
-	got := ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
-	if got.Key != key || len(got.Warnings) != min(len(warning), 1) || !strings.Contains(strings.Join(english.Each(got.Warnings), ""), warning) {
+	got := a.checkUnit(fmt.Sprintf(`{"number":"%sH","code":%q,%s}`, donation, code, use))
+	if got.Key != key || len(got.Findings.Texts()) != min(len(warning), 1) || !strings.Contains(strings.Join(english.Each(got.Findings.Texts()), ""), warning) {
 		a.t.Errorf("code %q gives %+v, want %s and %q", code, got, key, warning)
 	}
 }
@@ -59,7 +58,7 @@ func TestReceivingAUnitWhoseChartIsNotHeldDrawsAWarning(t *testing.T) {
 		continue
 	}
 	a.checks("", `"receiving":true`, donation, "was received already")
-	a.files().Reserve(int(a.budget()) / cacheShare / 10 * 9)
+	a.files().Reserve(int(a.roomForCharts()) / 10 * 9)
 	for range a.files().Tidy(now(), spare) {
 		continue
 	}
@@ -81,5 +80,33 @@ func TestAReceiptThatArrivesLaterPutsAnAlertOnThePatientsLine(t *testing.T) {
 	found := ask[Found](a, "find", fmt.Sprintf("%q", donation)).Units
 	if len(found) != 1 || len(found[0].Recipients) != 1 || found[0].Recipients[0].Name != "Imani" {
 		t.Errorf("the donation number finds %+v", found)
+	}
+}
+
+func TestAUnitIsFoundByItsLastDigits(t *testing.T) {
+	a := newOffline(t)
+	for _, key := range []string{donation + "-E0336V00", "G123498664321", "G123498654322", "WBB-7654"} {
+		a.writeUnit(key, "blood_receive", `{"group":"O-","product":"red_cells"}`)
+	}
+	for text, want := range map[string]int{"4321": 2, "654321": 1, "65 4321": 1, "٤٣٢١": 2, "7654": 1, "321": 0, "8654": 0} {
+		if got := ask[Found](a, "find", fmt.Sprintf("%q", text)).Units; len(got) != want {
+			t.Errorf("%s finds %d units, and should find %d", text, len(got), want)
+		}
+	}
+}
+
+func TestReturningAUnitThatNeverLeftKeepsItsPlace(t *testing.T) {
+	a := newOffline(t)
+	for _, step := range [][3]string{
+		{"blood_receive", `{"group":"O-","product":"red_cells","holder":"fridge 1"}`, "fridge 1"},
+		{"blood_return", `{}`, "fridge 1"},
+		{"blood_return", `{"holder":"fridge 2"}`, "fridge 2"},
+		{"blood_handover", `{"to":"theatre"}`, "theatre"},
+		{"blood_return", `{}`, ""},
+	} {
+		a.writeUnit(donation, step[0], step[1])
+		if got := ask[Found](a, "find", `"`+donation+`"`).Units[0].Holder; got != step[2] {
+			t.Errorf("after %s %s it is in %q", step[0], step[1], got)
+		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"lifeboat/internal/clinic/earlywarning"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -23,7 +22,7 @@ import (
 const (
 	boardKey = "board"
 	// boardEdition goes up when the boards of earlier releases cannot be trusted, so that they are made afresh.
-	boardEdition = 1
+	boardEdition = 2
 )
 
 // storedBoard is a board in its store. It is compressed, since most of it is alerts that say nearly the same.
@@ -118,32 +117,64 @@ const (
 	foldWithin = listHolds - longestWait
 )
 
+// An arrival is how an entry came to its chart.
+type arrival int
+
+const (
+	unusual arrival = iota // it is the phone's own, or was fetched to catch up, or there is no entry
+	synced                 // in the day's routine, with its stamp
+	asPost
+	stampOfPost // the line has already allowed for it
+)
+
 // touch has a line folded again. If the entry is part of the day's routine, that may be put off, or not be needed:
 // few lines rest on observations, which are most of what is written.
-func (b *board) touch(entity event.Entity, e *event.Entry, routine bool) {
+func (b *board) touch(entity event.Entity, e *event.Entry, came arrival) {
 	l := b.Lines[entity]
-	if !routine || l.Patient == nil || l.Patient.Discharged != "" || len(l.Patient.ToSort) > 0 {
+	if came == unusual || l.Patient == nil {
 		b.stale[entity] = true
 		return
 	}
-	kind := record.KindOf(e.Kind)
-	firstOfTerm := kind == record.KindVitals && b.observed[entity] != e.Position.Term // two servers' may be in no known order
-	if firstOfTerm {
-		b.observed[entity] = e.Position.Term
-	}
-	flagIsRight := kind != record.KindVitals || l.Patient.TakeVitals(record.NewRecord(e), earlywarning.TableOf(b.scores))
-	switch {
-	case record.Observation(kind) && flagIsRight && !firstOfTerm && !chartcache.Waited(e) && !l.restsOnObservations():
-		if kind == record.KindVitals {
-			l.Patient.Open.Observe(record.NewRecord(e))
+	wait := min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)
+	switch kind := record.KindOf(e.Kind); {
+	case came == stampOfPost && (record.Observation(kind) || kind == record.KindDose || kind == record.KindOrder):
+		b.putOff(entity, wait)
+	case l.Patient.Discharged != "" || len(l.Patient.ToSort) > 0:
+		b.stale[entity] = true
+	case record.Observation(kind):
+		if !b.takeObservation(entity, e) {
+			b.putOff(entity, wait)
 		}
-	case record.Observation(kind) || kind == record.KindDose || kind == record.KindOrder || kind == record.KindSurgery:
-		if _, waiting := b.later[entity]; !waiting {
-			b.later[entity] = (time.Since(b.loaded) + min(time.Duration(l.Patient.Records)*waitPerRecord, longestWait)).Round(redrawEvery)
-		}
+	case kind == record.KindDose && len(l.Patient.Chains) == 1 && wait >= redrawEvery && l.Patient.TakeDose(record.NewRecord(e)):
+		b.putOff(entity, wait)
+	case came == synced && (kind == record.KindOrder || kind == record.KindSurgery):
+		b.putOff(entity, wait)
 	default:
 		b.stale[entity] = true
 	}
+}
+
+func (b *board) putOff(entity event.Entity, wait time.Duration) {
+	if _, waiting := b.later[entity]; !waiting {
+		b.later[entity] = (time.Since(b.loaded) + wait).Round(redrawEvery)
+	}
+}
+
+// takeObservation brings a line's flag up to date, and reports whether a fold would add nothing to that.
+func (b *board) takeObservation(entity event.Entity, e *event.Entry) bool {
+	l, stamped := b.Lines[entity], e.Position.Seq != 0
+	plain := stamped && !chartcache.Waited(e) && !l.restsOnObservations()
+	if record.KindOf(e.Kind) != record.KindVitals {
+		return plain
+	}
+	if stamped && b.observed[entity] != e.Position.Term { // two servers' may be in no known order
+		b.observed[entity], plain = e.Position.Term, false
+	}
+	plain = l.Patient.TakeVitals(record.NewRecord(e), earlywarning.TableOf(b.scores)) && plain
+	if plain {
+		l.Patient.Open.Observe(record.NewRecord(e))
+	}
+	return plain
 }
 
 // restsOnObservations reports whether one more of them could raise an alert on a patient's line, or settle one. It may
@@ -316,7 +347,7 @@ func unitsBehindAlerts(s clinic.Summary, files *chartcache.Cache) (units []event
 		return nil
 	}
 	for _, chain := range s.Chains {
-		for _, e := range files.History(chain) {
+		for _, e := range files.ToFold(chain) {
 			names := func(a record.Alert) bool { return slices.Contains(a.Events, e.ID) }
 			if record.KindOf(e.Kind) != record.KindTransfusion || !slices.ContainsFunc(s.Alerts, names) {
 				continue
@@ -371,8 +402,10 @@ type Row struct {
 	OpenAlerts int `json:"open_alerts"`
 	// SharesBed says that another patient on the board is recorded in the same bed.
 	SharesBed bool `json:"shares_bed,omitempty"`
-	// Hazards are the kinds of those that are dangers to the patient.
+	// Hazards are the kinds of those that are dangers to the patient, or critical results.
 	Hazards []string `json:"hazards,omitempty"`
+	// Offered has the drug of each referred order that nobody has continued or declined.
+	Offered []string `json:"offered,omitempty"`
 }
 
 func (a *App) rows() []Row { return a.boardTop(math.MaxInt).Rows }
@@ -387,11 +420,11 @@ type BoardTop struct {
 
 func (a *App) boardTop(rows int) BoardTop {
 	board := a.wardBoard()
-	beds := byBed(board)
+	sharesBed := a.sharesBed(board)
 	top := BoardTop{Rows: []Row{}, ToSort: []Row{}, Patients: len(board)}
 	for i, s := range board {
 		if i < rows {
-			top.Rows = append(top.Rows, a.rowOf(s, len(beds[surge.BedOf(s)]) > 1))
+			top.Rows = append(top.Rows, a.rowOf(s, sharesBed(&s)))
 		}
 		if len(s.ToSort)+len(s.UnfiledDoses) > 0 {
 			top.ToSort = append(top.ToSort, a.rowOf(s, false))
@@ -403,12 +436,15 @@ func (a *App) boardTop(rows int) BoardTop {
 func (a *App) rowOf(s clinic.Summary, sharesBed bool) Row {
 	row := Row{Summary: s, OpenAlerts: len(s.Alerts), SharesBed: sharesBed}
 	for _, alert := range s.Alerts {
-		if alert.Hazard && !slices.Contains(row.Hazards, alert.Kind) {
+		if (alert.Hazard || alert.Kind == record.AlertCritical) && !slices.Contains(row.Hazards, alert.Kind) {
 			row.Hazards = append(row.Hazards, alert.Kind)
 		}
 	}
 	row.Alerts = []record.Alert{}
 	row.Brief = a.drugsOnLine(s)
+	for _, offer := range s.Open.Offered {
+		row.Offered = append(row.Offered, offer.Text)
+	}
 	return row
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"lifeboat/internal/clinic/kinds"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wording"
@@ -17,7 +19,7 @@ type call struct {
 	answer answerer
 }
 
-// An answerer takes JSON and gives JSON.
+// An answerer takes JSON and gives JSON. A picture's file may follow either: see beforeFile.
 type answerer func(a *App, argument []byte) ([]byte, error)
 
 // A need is what a phone must be to make a call.
@@ -35,9 +37,11 @@ var calls = map[string]call{
 	"work":           {anyDevice, logsNothing, waiting((*App).Work)},
 	"checkStatement": {anyDevice, logsNothing, waiting((*App).checkStatement)},
 	"slipAddress":    {anyDevice, logsNothing, pure(slipAddress)},
+	"kinds":          {anyDevice, logsNothing, pure(func(struct{}) (any, error) { return kinds.All, nil })},
 	"scan":           {anyDevice, logsNothing, pure(scan)},
 
 	"write":        {anyRole, logsNothing, waiting((*App).Write)},
+	"writePicture": {mayRead, logsNothing, takingFile((*App).writePicture)},
 	"servers":      {anyRole, logsNothing, plain((*App).servers)},
 	"lookAt":       {anyRole, logsNothing, atOnce((*App).lookAt)},
 	"checkpoints":  {anyRole, logsNothing, plain((*App).checkpoints)},
@@ -54,18 +58,23 @@ var calls = map[string]call{
 	"units":          {mayRead, logsList("units"), plain((*App).units)},
 	"handover":       {mayRead, logsList("handover"), plain((*App).handover)},
 	"due":            {mayRead, logsList("due"), sure((*App).due)},
+	"worklist":       {mayRead, logsList("worklist"), sure((*App).worklist)},
 	"find":           {mayRead, logsList("find"), sure((*App).find)},
 	"overview":       {mayRead, logsList("overview"), sure((*App).overview)},
-	"warnings":       {mayRead, logsList("checks"), asCheck((*check).draft)},
+	"warnings":       {mayRead, logsList("checks"), asCheck((*check).warnings)},
+	"check":          {mayRead, logsList("checks"), asCheck((*check).draft)},
+	"notes":          {mayRead, logsChart(access.OpenedChart, patient, "write.key"), atOnce((*App).notes)},
 	"checkWristband": {mayRead, logsList("checks"), asCheck((*check).wristband)},
-	"checkUnit":      {mayRead, logsList("checks"), asCheck((*check).label)},
+	"lookUpUnit":     {mayRead, logsList("checks"), asCheck((*check).lookUpUnit)},
 	"readReferral":   {mayRead, logsList("checks"), asCheck((*check).readReferral)},
 	"admit":          {mayRead, logsList("checks"), waiting((*App).admit)},
 	"chart":          {mayRead, logsChart(access.OpenedChart, patient, "key"), sure((*App).chart)},
 	"flowsheet":      {mayRead, logsChart(access.OpenedChart, patient, "key"), sure((*App).flowsheet)},
+	"answers":        {mayRead, logsChart(access.OpenedChart, patient, "key"), sure((*App).answersOf)},
 	"unit":           {mayRead, logsChart(access.OpenedChart, unit, "key"), sure((*App).unitChart)},
 	"paper":          {mayRead, logsChart(access.PrintedChart, patient, "@this"), sure((*App).paper)},
-	"picture":        {mayRead, logsList("photos"), sure((*App).picture)}, // only a chart, which is logged, gives a picture's key
+	"picture":        {mayRead, logsList("photos"), givingFile((*App).picture)}, // only a chart, which is logged, gives a picture's key
+	"nextDose":       {mayRead, logsChart(access.OpenedChart, patient, "key"), atOnce((*App).nextDose)},
 	"refer":          {mayRead, logsReferral, atOnce((*App).refer)},
 	"openNote":       {mayRead, engineLogs, waiting((*App).openNote)},
 	"signIn":         {mayRead, engineLogs, sure((*App).signIn)},
@@ -75,12 +84,16 @@ var calls = map[string]call{
 	"findCarer":    {mayRead, logsNothing, sure((*App).findCarer)},
 	"bearsOnFlag":  {mayRead, logsNothing, sure((*App).bearsOnFlag)},
 	"shown":        {mayRead, logsNothing, sure((*App).noteShown)},
-	"checkWard":    {mayRead, logsNothing, sure((*App).checkWard)},
+	"places":       {mayRead, logsNothing, sure((*App).places)},
 	"reportItems":  {mayRead, logsNothing, atOnce((*App).reportItems)},
+	"siteForms":    {mayRead, logsNothing, plain((*App).siteForms)},
+	"labTests":     {mayRead, logsNothing, atOnce((*App).labTests)},
+	"orderSets":    {mayRead, logsNothing, atOnce((*App).orderSets)},
 	"drugNames":    {mayRead, logsNothing, atOnce((*App).drugNames)},
-	"drugCoverage": {mayRead, logsNothing, atOnce((*App).drugCoverage)},
+	"drugClasses":  {mayRead, logsNothing, atOnce((*App).drugClasses)},
 	"readTime":     {mayRead, logsNothing, atOnce((*App).readTime)},
 	"readNumber":   {mayRead, logsNothing, pure(words.ParseNumber)},
+	"largestImage": {mayRead, logsNothing, pure(func(struct{}) (int, error) { return record.LargestImage, nil })},
 	"unknown":      {mayRead, logsNothing, pure(unknown)},
 }
 

@@ -29,7 +29,7 @@ func TestAHolderIsRefusedEveryCallThatCouldShowARecord(t *testing.T) {
 			}
 		}
 		slices.Sort(answered)
-		const want = "agreeToKit checkStatement checkpoints dismiss handoverFile inbox isKitCode join lookAt rescue scan servers slipAddress status wording work write"
+		const want = "agreeToKit checkStatement checkpoints dismiss handoverFile inbox isKitCode join kinds lookAt rescue scan servers slipAddress status wording work write"
 		if got := strings.Join(answered, " "); got != want {
 			t.Errorf("a holder may call %s", got)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
@@ -19,6 +20,8 @@ type Query struct {
 	Lines int    `json:"lines"`
 	// Tentative says that the answer may never reach the screen. If it does, the screen says so: see noteShown.
 	Tentative bool `json:"tentative"`
+
+	onPaper bool // see record.Doubt.CautionsOnly
 }
 
 // A Page is what a patient's chart and a unit's have in common, beyond what the fold gives.
@@ -39,13 +42,17 @@ type Chart struct {
 	Page
 	Photos []Photo      `json:"photos"`
 	Tasks  []tasks.Task `json:"tasks"`
+	Items  []Item       `json:"items"`
+	// Labs are the records that have the latest result of some test, in order of care.
+	Labs   []Dated     `json:"labs"`
+	Fluids *DaysFluids `json:"fluids,omitempty"`
 	// TakenOut is the packs and tourniquets that have been removed in this stay. An operation's note still says that it left them in.
 	TakenOut []Dated `json:"taken_out,omitempty"`
 	// Received is the referral that the patient came with.
 	Received *referral.Received `json:"received,omitempty"`
 	// RepeatMin is the interval that was given with the last vital signs, in minutes.
 	RepeatMin float64 `json:"repeat_min,omitempty"`
-	// Unheard is the phones that may have given a dose unseen, while there is a hub and no server.
+	// Unheard is the phones that may have given a dose unseen.
 	Unheard []Unheard `json:"unheard,omitempty"`
 }
 
@@ -62,24 +69,31 @@ func (a *App) chart(q Query) Chart {
 		a.open.take(q.Key, p.Chains, p.Timeline)
 		a.open.patient, a.open.flags = p, a.flagTest(p)
 		a.noticeOvertaken(p.Chains)
-		a.subscribeIfServerless()
+		a.subscribe()
 	}
-	a.noteVisit(a.open.patient)
 	a.fetch(a.open.entities)
-	chart := a.trim(*a.open.patient, q.Lines)
+	chart := a.trim(*a.open.patient, q)
 	chart.Drawing = a.draw(q)
 	return chart
 }
 
-func (a *App) trim(p clinic.Patient, lines int) Chart {
+func (a *App) trim(p clinic.Patient, q Query) Chart {
 	taken, received := photos(p.Timeline), referral.ReceivedBy(&p)
-	page := a.page(p.Chains, &p.Timeline, lines)
+	items := itemsOf(&p)
+	page := a.page(p.Chains, &p.Timeline, p.Alerts, q)
 	if p.Records == 0 && page.Complete {
 		page.Lacks = phrase.Say("lacks.noRecord")
 		page.Complete = false
 	}
-	if p.Doubt(a.doubtOfDoses(p.Chains)); page.Complete && p.AwaitsPhone() {
-		page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
+	doubt := p.Narrowed(a.doubtOfDoses(p.Chains))
+	p.Doubt(doubt)
+	if served := serving(a.host.Status()); served && p.AwaitsPhone() { // with no server, its sentence names them already
+		if page.Complete {
+			page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
+		}
+		page.Lacks = phrase.Join(" ", page.Lacks, a.nameUnheard(doubt.Silences))
+	} else if served {
+		doubt.Silences = nil
 	}
 	if page.Complete && received != nil && !received.Complete {
 		page.Lacks = phrase.Say("lacks.referral")
@@ -91,10 +105,10 @@ func (a *App) trim(p clinic.Patient, lines int) Chart {
 		page.noteTime(p.Vitals)
 	}
 	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.ShortestInterval().Minutes()}
+	chart.Items, chart.Fluids = items, daysFluids(&p, a.siteNow())
+	chart.Labs = a.dated(flowsheet.LatestResults(p.LastStay.Records)...)
 	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
-	if engine := a.host.Status(); !serving(engine) {
-		chart.Unheard = a.blindSpotOf(p.Chains, engine).unheard
-	}
+	chart.Unheard = unheardOf(doubt.Silences)
 	return chart
 }
 
@@ -106,7 +120,7 @@ func (a *App) unitChart(q Query) UnitChart {
 		a.open.related = append(a.open.related, a.files().Kin(other)...)
 	}
 	a.fetch(a.open.entities)
-	page := a.page(a.open.entities, &u.Timeline, q.Lines)
+	page := a.page(a.open.entities, &u.Timeline, u.Alerts, q)
 	if len(u.Patients) > 1 && slices.ContainsFunc(u.PatientChains, a.files().Behind) {
 		page.Lacks = bandsUnchecked + " " + page.Lacks
 		page.Complete = false
@@ -121,16 +135,16 @@ func (a *App) handover() []Chart {
 	site := a.site()
 	for _, s := range a.wardBoard() {
 		p, _ := site.Patient(s.Key)
-		charts = append(charts, a.trim(*p, 0))
+		charts = append(charts, a.trim(*p, Query{onPaper: true}))
 	}
 	return charts
 }
 
 // page judges a whole timeline, and then cuts it to its last lines.
-func (a *App) page(entities []event.Entity, timeline *[]*record.Record, lines int) Page {
-	page := Page{Earlier: max(len(*timeline)-max(lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
+func (a *App) page(entities []event.Entity, timeline *[]*record.Record, alerts []record.Alert, q Query) Page {
+	page := Page{Earlier: max(len(*timeline)-max(q.Lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
 	page.Signed = map[event.ID]phrase.Phrase{}
-	page.Lacks, page.Complete = a.lacks(entities, *timeline)
+	page.Lacks, page.Complete = a.lacks(entities, *timeline, record.Doubt{UncheckedUntil: record.UncheckedUntil(alerts), CautionsOnly: q.onPaper})
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
 	self := engine.Self.Phone

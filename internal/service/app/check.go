@@ -7,9 +7,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/live"
-	"lifeboat/internal/core/phone"
-	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
@@ -28,8 +25,7 @@ var (
 	notGathered = phrase.Say("lacks.rebuilding")
 )
 
-// A check weighs what staff are about to do. It first reads what the phone has received, and asks the server for
-// charts that are in doubt. With no server, it asks a hub.
+// A check weighs what staff are about to do. It first reads what the phone has received, and asks its relay for the rest.
 type check struct {
 	*App
 	began   time.Time
@@ -37,9 +33,7 @@ type check struct {
 	unread  bool           // there was no time to read all that could bear on them
 	waiting bool           // its next try may know more
 
-	question live.Question // zero until a hub has been asked
-	answered bool          // what the hub had was on the charts before this try began
-	roll     roll
+	confirmation confirmation
 }
 
 // checked tries a check until it lacks nothing that is on its way, or its patience is gone.
@@ -91,23 +85,6 @@ func (c *check) consult(entity event.Entity) (answered bool) {
 	return answered
 }
 
-// askHub has a hub send at once what it has of some charts, if there is no server. It reports whether that has all come.
-func (c *check) askHub(charts []event.Entity) (answered bool) {
-	if serving(c.host.Status()) || c.answered {
-		return c.answered
-	}
-	if c.question == 0 {
-		c.checking = charts
-		c.subscribe()
-		c.view(func(v *live.View) { c.question = v.Ask() })
-	}
-	c.host.Do(func(p *phone.Phone, _ clock.Now) {
-		c.answered = p.Mesh().View().Answered(c.question)
-		c.waiting = c.waiting || p.Mesh().InTouch()
-	})
-	return false
-}
-
 func (c *check) doubtsOfUnread() []phrase.Phrase {
 	if !c.unread {
 		return nil
@@ -122,7 +99,7 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 	var partial, unheard bool
 	for _, entity := range who.Chains {
 		standing, named := c.judge(entity, engine)
-		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().History(entity), isMissingAllergy)
+		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().ToFold(entity), isMissingAllergy)
 		if lacks || standing == checking || !named && c.mayHavePast(entity, engine) {
 			answered := c.consult(entity)
 			partial = partial || lacks
@@ -155,7 +132,6 @@ func isMissingAllergy(e event.Entry) bool {
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
 func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
-	c.askHub([]event.Entity{unit(key)})
 	u, _ := c.site().Blood().Unit(key) // reading the chart cache cannot fail
 	used := u.Fate == blood.FateTransfused || u.Fate == blood.FateDiscarded
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {

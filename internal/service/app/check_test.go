@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -30,12 +29,12 @@ func (a offline) doseWarnings(key, drug string) string {
 func (a offline) allDoseWarnings(key, drug string) string {
 	a.t.Helper()
 	write := fmt.Sprintf(`{"type":"patient","key":%q,"kind":"drug_dose","body":{"drug":%q}}`, key, drug)
-	return strings.Join(english.Each(ask[[]phrase.Phrase](a, "warnings", fmt.Sprintf(`{"write":%s,"now":%d}`, write, now()))), " ")
+	return strings.Join(english.Each(a.warnings(fmt.Sprintf(`{"write":%s,"now":%d}`, write, now()))), " ")
 }
 
 func (a offline) unitWarnings(use string) string {
 	a.t.Helper()
-	return strings.Join(english.Each(ask[blood.Check](a, "checkUnit", fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Warnings), " ")
+	return strings.Join(english.Each(a.checkUnit(fmt.Sprintf(`{"number":"%sH",%s}`, donation, use)).Findings.Texts()), " ")
 }
 
 // allergyInABacklog gives an app with a form open, whose engine has been sent an allergy in one large run.
@@ -155,13 +154,13 @@ func TestAPhoneThatNeverMetAUnitAsksTheServerOrSaysThatItCannotTell(t *testing.T
 			if got := a.unitWarnings(receiving); !strings.Contains(got, want) {
 				t.Errorf("online: %v; receiving it draws %q", online, got)
 			}
-			lacks := a.unitWarnings(`"code":""`)
+			lacks := strings.Join(english.Each(ask[[]phrase.Phrase](a, "lookUpUnit", fmt.Sprintf(`"%sH"`, donation))), " ")
 			found := ask[Found](a, "find", fmt.Sprintf(`"%sH"`, donation)).Units
 			if online != (len(found) == 1) || online != (lacks == "") {
 				t.Errorf("online: %v; its number finds %+v, and %q", online, found, lacks)
 			}
 			other := `{"number":"WBB-014","receiving":true}`
-			if got := english.Each(ask[blood.Check](a, "checkUnit", other).Warnings); online != (len(got) == 0) {
+			if got := english.Each(a.checkUnit(other).Findings.Texts()); online != (len(got) == 0) {
 				t.Errorf("online: %v; a new unit draws %q", online, got)
 			}
 		})
@@ -181,7 +180,7 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 			moving := fmt.Sprintf(`{"number":%q,"moving":"out"}`, redCells)
 			return []string{
 				a.doseWarnings("P-1", "morphine"), a.unitWarnings(`"patient":"P-1"`),
-				strings.Join(english.Each(ask[blood.Check](a, "checkUnit", moving).Warnings), " "),
+				strings.Join(english.Each(a.checkUnit(moving).Findings.Texts()), " "),
 			}
 		}
 		if got := all(); strings.Join(got, "") != "" {

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -59,7 +60,7 @@ func (a *App) find(text string) Found {
 		found.Matches = append(found.Matches, a.withOutcome(card))
 	}
 	found.Exact = exact
-	found.Units, _ = a.donation(text) // most text is no donation number
+	found.Units = a.unitsNamed(text)
 	engine := a.host.Status()
 	found.Lacks = a.boardLacks(engine)
 	for _, bag := range found.Units {
@@ -69,6 +70,22 @@ func (a *App) find(text string) Found {
 		}
 	}
 	return found
+}
+
+// unitsNamed gives the units of the donation that some text names or, failing that, of those whose numbers end in it.
+// Only a search goes by the last digits. A form needs the whole number.
+func (a *App) unitsNamed(text string) []Bag {
+	const fewestDigits, mostDonations = 4, 30
+	bags, _ := a.donation(text) // most text is no donation number
+	digits := record.KeyOf(text)
+	if len(bags) > 0 || len(digits) < fewestDigits || !words.Only(digits, words.Digits) {
+		return bags
+	}
+	for _, number := range record.Head(a.files().DonationsEnding(digits), mostDonations) {
+		some, _ := a.donation(number) // it has records, so it is a number
+		bags = append(bags, some...)
+	}
+	return bags
 }
 
 // withOutcome gives a card's match, with what the phone knows of how the patient's stay ended.

@@ -19,6 +19,8 @@ type Flowsheet struct {
 	Labs         []flowsheet.Column  `json:"labs"`
 	OtherResults []Dated             `json:"other_results"`
 	Earlier      int                 `json:"earlier"` // how many sets of vital signs and results are left out
+	// FluidsInDoubt is how many records of fluids may be in the wrong stay, since the time of a discharge is in doubt.
+	FluidsInDoubt int `json:"fluids_in_doubt"`
 }
 
 func (a *App) scoreTable() *earlywarning.Table {
@@ -30,8 +32,9 @@ func (a *App) flowsheet(q Query) Flowsheet {
 	p, most := &sheet.Chart.Patient, max(q.Lines, 0)
 	sheet.Vitals = flowsheet.Vitals(p.VitalsInOrder, most, p.Identity, a.scoreTable())
 	sheet.Fluids = flowsheet.Fluids(p.LastStay.Records, a.siteNow())
+	sheet.FluidsInDoubt = flowsheet.StillCounted(p.FluidsInDoubt, a.siteNow())
 
-	results := slices.DeleteFunc(slices.Clone(p.LastStay.Records), func(r *record.Record) bool { return !flowsheet.IsResult(r) })
+	results := slices.DeleteFunc(slices.Clone(p.LastStay.Records), func(r *record.Record) bool { return !flowsheet.IsResult(r) && r.Kind != record.KindXRay })
 	slices.SortStableFunc(results, record.ByTime)
 	earlierResults := max(len(results)-most, 0)
 	panels, others := flowsheet.Labs(results[earlierResults:])

@@ -30,7 +30,7 @@ func TestAWrittenOffPhoneIsWaitedForOnceItIsBackAtWork(t *testing.T) {
 					w.wantEverywhere(drugs.DueYes)
 					return
 				}
-				w.wantEverywhere(drugs.DueUnknown)
+				w.wantEverywhere(drugs.DueUnknown, "amal")
 				w.loseServer()
 				w.work(time.Minute)
 				w.bea.wantDue(drugs.DueUnknown, "amal")

@@ -5,14 +5,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link/pipe"
 	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/rtc/direct"
@@ -25,6 +28,8 @@ type testHubs struct {
 	mu     sync.Mutex
 	byPort map[uint16]*phonehost.Host
 	disks  []*memstore.Store
+	// stingy has every request for missed runs get lost.
+	stingy atomic.Bool
 }
 
 const firstHubPort = 7000
@@ -81,7 +86,22 @@ func (h *testHubs) dial(ctx context.Context, url string) (transport.Link, error)
 	}
 	near, far := pipe.New(context.WithoutCancel(ctx), 1<<14)
 	go host.Answer(pipeCaller{far})
-	return near, nil
+	return hubLink{near, h}, nil
+}
+
+type hubLink struct {
+	pipe.End
+	hubs *testHubs
+}
+
+func (l hubLink) Write(messages ...[]byte) error {
+	return l.End.Write(slices.DeleteFunc(slices.Clone(messages), func(data []byte) bool {
+		if !l.hubs.stingy.Load() {
+			return false
+		}
+		_, asks := must(wire.Decode(data)).(*wire.AskMissed)
+		return asks
+	})...)
 }
 
 // useAll keeps several apps on their screens for a while.

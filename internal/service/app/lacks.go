@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	askAgain   = 10 * time.Second
-	maxAnswers = 256
+	askAgain     = 10 * time.Second
+	answerWithin = 2 * time.Second
+	maxAnswers   = 256
 	// uncounted stands for the number of phones that are unheard, which a phone is not told.
 	uncounted = -1
 )
@@ -34,6 +35,7 @@ type answer struct {
 	term       event.Term
 	site       string // its standing when the chart was asked for
 	asked      time.Time
+	awaited    bool
 	heard      time.Time
 	standing   string // the chart's own; empty until it has come
 	mayLack    bool
@@ -83,10 +85,14 @@ func (a *App) answerOn(entity event.Entity, engine phone.Status) *answer {
 	return last
 }
 
-// request asks the server for a chart, unless it was asked within a period.
+// request asks the server for a chart, unless it was asked within a period, or the answer is most likely on its way.
 func (a *App) request(entity event.Entity, engine phone.Status, period time.Duration) {
-	if last := a.answerOn(entity, engine); time.Since(last.asked) >= period {
-		last.asked = time.Now()
+	last := a.answerOn(entity, engine)
+	if last.awaited {
+		period = max(period, answerWithin)
+	}
+	if time.Since(last.asked) >= period {
+		last.asked, last.awaited = time.Now(), true
 		request := &wire.AskChart{Entity: entity, Have: a.files().Have(entity), Recent: a.files().Recent()}
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
 	}
@@ -105,14 +111,28 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 		return rebuilding, false
 	case !serving(engine):
 		return a.assurance(engine).Standing, false
+	case (!a.pace.current() || engine.Standing == rebuilding) && a.listed.early == nil && a.assurance(engine).Term == engine.Term: // the list is later
+		return a.assurance(engine).Standing, false
 	}
 	return engine.Standing, false
 }
 
+// mayLackCare reports whether the server may have, or may be about to have, a record of care that a chart lacks.
+// An early list vouches for some charts before the rebuild is over.
+func (a *App) mayLackCare(entity event.Entity, engine phone.Status) bool {
+	files := a.files()
+	if early := a.listed.early; early != nil && a.listed.fresh() {
+		return !early.Ready(entity) && !files.BeganSinceList(entity) || files.LacksCare(entity)
+	}
+	standing, _ := a.judge(entity, engine)
+	return standing == rebuilding || standing == checking || a.listed.early != nil || files.LacksCare(entity)
+}
+
 // lacks gives a chart's sentence, and whether it says that nothing that care needs is missing.
-func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentence phrase.Phrase, complete bool) {
+// It adds its own doubts to those that the caller has.
+func (a *App) lacks(entities []event.Entity, timeline []*record.Record, doubt record.Doubt) (sentence phrase.Phrase, complete bool) {
 	engine := a.host.Status()
-	doubt := record.Doubt{Offline: !serving(engine), AsOf: a.asOf(engine), Live: a.liveCaveat(entities, engine)}
+	doubt.Offline, doubt.AsOf, doubt.Live = !serving(engine), a.asOf(engine), a.liveCaveat(entities, engine)
 	doubt.Held = record.AwaitsReview(entities, a.assurance(engine).Silences...)
 	var brief, unchecked, past bool
 	leftOut := 0
@@ -131,13 +151,14 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentenc
 		unchecked = unchecked || standing == checking
 		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding
 		doubt.Gaps = doubt.Gaps || standing == gaps && !named || a.answers[entity] != nil && a.answers[entity].unsent
+		doubt.Gaps = doubt.Gaps || a.lacksImported(entity)
 		if standing == caughtUp {
 			doubt.Unheard = uncounted
 		}
 	}
 	unchecked = unchecked || a.bloodIsBehind(entities, timeline) || past && !doubt.Rebuilding
 	sentence = a.site().Lacks(timeline, doubt)
-	complete = sentence == clinic.Site{}.Lacks(nil, record.Doubt{})
+	complete = sentence == clinic.Site{}.Lacks(nil, record.Doubt{CautionsOnly: doubt.CautionsOnly})
 	switch {
 	case unchecked && !doubt.Offline:
 		return phrase.Say("lacks.checking"), false
@@ -147,6 +168,8 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record) (sentenc
 		return onlyBrief, false
 	case brief:
 		return onlyBrief + " " + sentence, false
+	case leftOut > 0 && complete && doubt.CautionsOnly:
+		return phrase.Say("lacks.older", "count", leftOut), true
 	case leftOut > 0 && complete:
 		return phrase.Say("lacks.onlyOlder", "count", leftOut), true
 	case leftOut > 0:
@@ -189,11 +212,18 @@ func unitsGiven(timeline []*record.Record) (units []event.Entity) {
 
 // partial reports whether a chart lacks entries that it cannot name.
 func (a *App) partial(entity event.Entity, named bool) bool {
-	files := a.files()
-	list, _ := files.List()
+	return a.files().Behind(entity) || a.owedUnlisted(entity) || !named && a.files().Skips(entity)
+}
+
+// partialInCare is partial, but false if all that the chart lacks is known to be notes, vital signs, or the stamps of its posts.
+func (a *App) partialInCare(entity event.Entity) bool {
+	return a.files().LacksCare(entity) || a.owedUnlisted(entity) || a.files().SkipsCare(entity)
+}
+
+func (a *App) owedUnlisted(entity event.Entity) bool {
+	list, _ := a.files().List()
 	_, listed := list.Find(entity)
-	card := files.Card(entity)
-	return files.Behind(entity) || card.Owed && !listed || !named && card.Tally.With(files.Filed(entity)).Skips()
+	return a.files().Card(entity).Owed && !listed
 }
 
 // asOf is the time up to which the phone can vouch for its ward, in Unix milliseconds.
@@ -214,17 +244,15 @@ func (a *App) boardLacks(engine phone.Status) phrase.Phrase {
 	case !serving(engine) && listedAt != 0 && a.inTouch():
 		return a.liveBoardLacks(engine)
 	case !serving(engine) && a.inTouch():
-		return phrase.Join(" ", unchecked, a.nameUnheard(a.unheardIn([]string{a.board.Ward}, engine)))
+		return phrase.Join(" ", unchecked, a.nameUnheardOfWard(engine))
 	case !serving(engine) && listedAt != 0:
 		return phrase.Say("board.offline")
 	case !a.listed.fresh() || a.behind.folding:
 		return unchecked
-	case a.rebuilding(engine):
+	case a.rebuilding(engine) || a.listed.early != nil:
 		return phrase.Say("board.rebuilding")
-	case engine.Standing == gaps:
-		return phrase.Say("board.gaps")
 	}
-	return ""
+	return a.serverLacks(engine)
 }
 
 // begun reports whether a timeline has the record that a chart starts with.

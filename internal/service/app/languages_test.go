@@ -30,7 +30,7 @@ func TestDrugsAndAllergiesInAnyLanguageStopTheForm(t *testing.T) {
 		key := fmt.Sprint("P-", i)
 		a.write(key, "register", fmt.Sprintf(`"body":{"allergies":%q}`, c.allergy))
 		order := fmt.Sprintf(`{"write":{"type":"patient","key":%q,"kind":"drug_order","body":{"drug":%q}}}`, key, c.drug)
-		got := string(must(a.Call("warnings", []byte(order))))
+		got := asJSON(a.warnings(order))
 		if !strings.Contains(got, c.want) || c.want == "" && got != "[]" {
 			t.Errorf("%s with an allergy to %q: got %s", c.drug, c.allergy, got)
 		}

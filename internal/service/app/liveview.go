@@ -6,16 +6,16 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/topics"
-	"lifeboat/internal/core/live"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
-// This file puts on the screens what colleagues write while there is no server. unheard.go says what may be missing from
-// that, and stamped.go hands those records over to the next server's history.
+// This file puts on the screens the posts that a relay passes on from colleagues. doubt.go says what may be missing from
+// those, and stamped.go hands them over to the server's history.
 
 // posted is the state of a colleague's record that has come with no stamp.
 const posted event.State = "posted"
@@ -30,57 +30,80 @@ func (a *App) inTouch() (inTouch bool) {
 	return inTouch
 }
 
-// keepSubscribed follows the board and the open chart. With a server, it is enough that the engine knows the app is open.
+// keepSubscribed follows the board and the open chart.
 func (a *App) keepSubscribed(engine phone.Status) {
-	if a.pace.subscribed == 0 || !serving(engine) && a.pace.subscribed != a.version {
+	if a.pace.subscribed == 0 || a.pace.subscribed != a.version && !a.keepsSubscription() || a.subscription.served != serving(engine) {
 		a.subscribe()
 	}
 }
 
-func (a *App) subscribeIfServerless() {
-	if !serving(a.host.Status()) {
-		a.subscribe()
-	}
+// A subscription is what the screens' topics are worked out from. It changes far less often than the screens do.
+type subscription struct {
+	served        bool
+	requests      bool
+	ward, bedWard string
+	urgent        []event.Entity
+	charts, left  map[event.Entity]bool
+	phones        []event.PhoneID
+	wardPhones    []event.PhoneID // those of them whose triage can bring a patient to the ward
 }
 
-// subscribe tells the engine which topics the screens rest on.
+func (s *subscription) equal(t *subscription) bool {
+	return s.served == t.served && s.requests == t.requests && s.ward == t.ward && s.bedWard == t.bedWard && slices.Equal(s.urgent, t.urgent) &&
+		maps.Equal(s.charts, t.charts) && maps.Equal(s.left, t.left) && slices.Equal(s.phones, t.phones) && slices.Equal(s.wardPhones, t.wardPhones)
+}
+
+// subscribe tells the engine which topics the screens rest on, if those have changed.
 func (a *App) subscribe() {
 	a.pace.subscribed = a.version
-	var sub live.Subscription
-	for _, chart := range slices.Concat(a.checking, a.open.entities) {
+	s := subscription{
+		served: serving(a.host.Status()), requests: a.takesRequests, ward: a.board.Ward, bedWard: a.colleagues.scope.Ward,
+		urgent: slices.Concat(a.colleagues.scope.Charts, a.open.entities), charts: a.neededPatients(),
+	}
+	for _, chart := range s.urgent {
+		if record.TypeOf(chart) == record.PatientType {
+			s.charts[chart] = true
+		}
+	}
+	if s.left, s.phones, s.wardPhones = a.subscription.left, a.subscription.phones, a.subscription.wardPhones; s.served && s.equal(&a.subscription) {
+		return // a server says which phones are silent, and who has come back
+	}
+	s.left, s.phones = map[event.Entity]bool{}, a.colleaguesOf(a.patientsOnScreens(), s.ward)
+	s.wardPhones = a.colleaguesOf(nil, s.ward)
+	for _, chart := range a.files().Left() {
+		s.left[chart] = true
+	}
+	if !s.equal(&a.subscription) {
+		a.subscription, a.colleagues.phones = s, s.phones
+		sub := s.topics()
+		a.view(func(v *live.View) { v.Subscribe(sub) })
+	}
+}
+
+func (s *subscription) topics() live.Subscription {
+	sub := live.Subscription{Phones: s.phones, Topics: []post.Topic{topics.Ward(s.ward)}, AtHubs: []post.Topic{topics.Patients, topics.Blood}}
+	for _, chart := range s.urgent {
 		sub.Urgent = append(sub.Urgent, topics.Care(chart)...)
 		if record.TypeOf(chart) == record.PatientType {
 			sub.Urgent = append(sub.Urgent, topics.Observations(chart))
 		}
 	}
-	sub.Topics = []post.Topic{topics.Ward(a.board.Ward)}
-	wards := map[string]bool{a.board.Ward: true}
-	charts := a.needed()
-	for _, chart := range slices.Concat(a.checking, a.open.entities) {
-		charts[chart] = true
+	if s.requests {
+		sub.Topics = append(sub.Topics, topics.Requests)
 	}
-	for chart := range charts {
-		if record.TypeOf(chart) == record.PatientType {
-			sub.Topics = append(sub.Topics, topics.BoardRow(chart)...)
-			for _, ward := range a.wardsOf([]event.Entity{chart}) {
-				wards[ward] = true
-			}
-		}
+	if s.bedWard != "" {
+		sub.Urgent = append(sub.Urgent, topics.Ward(s.bedWard))
 	}
-	chains := slices.Collect(maps.Keys(charts))
-	visitors := a.visitorsOf(chains)
-	for _, s := range a.openersOf(chains) { // one that is long gone may come back
-		visitors = append(visitors, s.Phone)
+	for chart := range s.charts {
+		sub.Topics = append(sub.Topics, topics.BoardRow(chart)...)
 	}
-	for _, member := range a.staffOf(slices.Collect(maps.Keys(wards)), visitors) {
-		sub.Phones = append(sub.Phones, member.Phone)
-		sub.Topics = append(sub.Topics, topics.TriagesBy(member.Phone))
+	for _, colleague := range s.wardPhones {
+		sub.Topics = append(sub.Topics, topics.TriagesBy(colleague))
 	}
-	sub.Topics = append(sub.Topics, topics.Patients, topics.Blood)
-	for _, chart := range a.files().Left() { // they may come back, and until then they get no posts
-		sub.Topics = append(sub.Topics, topics.Care(chart)...)
+	for chart := range s.left { // they may come back, and until then they get no posts
+		sub.AtHubs = append(sub.AtHubs, topics.Care(chart)...)
 	}
-	a.view(func(v *live.View) { v.Subscribe(sub) })
+	return sub
 }
 
 // filePosts puts colleagues' writes on their charts, and any of this phone's own that it no longer has.

@@ -62,7 +62,7 @@ func (a offline) warningsOf(dose string) string {
 
 func (a offline) warningsOn(key, dose string) []phrase.Phrase {
 	draft := fmt.Sprintf(`{"write":{"type":"patient","key":%q,"kind":"drug_dose",%s},"now":%d}`, key, dose, a.siteNow())
-	return ask[[]phrase.Phrase](a, "warnings", draft)
+	return a.warnings(draft)
 }
 
 // wantDue checks how the morphine stands on a phone, and whom it names as unheard.
@@ -104,9 +104,10 @@ func TestADoseFormAsksTheHubBeforeItWarns(t *testing.T) {
 
 func TestADoseIsNotPlainlyDueWhileAPhoneOfTheWardIsUnheard(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
+		radio := w.fitWiFi(&w.amal)
 		w.loseServer()
 		w.work(10 * time.Minute)
-		w.amal.Close()
+		radio.setReach(false)
 		left := now()
 		w.bea.use(30*time.Second, onScreen)
 		if since := w.bea.wantDue(drugs.DueUnknown, "amal").Unheard[0].Since; since > left || since < left-12_000 {
@@ -137,6 +138,7 @@ func TestADoseThatWasSavedAsTheServerDiedIsShown(t *testing.T) {
 
 func TestAnAppThatWasClosedDoesNotVouchForWhatOnlyTheServerHad(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hubs.stingy.Store(true)
 		w.startHub("store", "office")
 		w.bea.Close()
 		w.amal.write("P-1", "drug_dose", morphineDose)
@@ -146,11 +148,15 @@ func TestAnAppThatWasClosedDoesNotVouchForWhatOnlyTheServerHad(t *testing.T) {
 		w.reopen(&w.amal)
 		w.work(20 * time.Second)
 		w.bea.wantDue(drugs.DueUnknown, "amal")
+		w.hubs.stingy.Store(false)
+		w.work(time.Minute)
+		w.bea.wantDoseShown()
 	})
 }
 
 func TestAnAppThatWasClosedSaysThatItLacksAnotherWardsSavedDose(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
+		w.hubs.stingy.Store(true)
 		chen := w.enrol("chen", "theatre")
 		w.work(time.Minute)
 		w.bea.Close()
@@ -320,8 +326,9 @@ func TestAnAppThatHasJustWokenVouchesForNobody(t *testing.T) {
 func TestAWardThatAPatientHasPassedThroughMustBeHeardToo(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		chen := w.enrol("chen", "theatre")
+		radio := w.fitWiFi(&chen)
 		w.work(time.Minute)
-		chen.Close()
+		radio.setReach(false)
 		w.loseServer()
 		w.bea.wantDue(drugs.DueYes)
 		w.amal.write("P-1", "move", `"body":{"ward":"theatre"}`)
@@ -341,21 +348,25 @@ func TestADoseStaysInDoubtWhileTheServerHasNotHeardItsWard(t *testing.T) {
 		w.start()
 		for range 600 {
 			w.bea.use(time.Second, onScreen)
-			w.bea.wantDue(drugs.DueUnknown)
+			if w.bea.chartOf("P-1").Orders[0].DueState != drugs.DueUnknown {
+				t.Fatal("the dose is plainly due")
+			}
 		}
-		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, english.Of(phoneUnheard)) {
+		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "No word from amal") {
 			t.Errorf("a second dose draws: %s", got)
 		}
 	})
 }
 
-// restartWithoutAmal replaces the server while one of the ward's phones is off.
+// restartWithoutAmal has one of the ward's phones leave in an outage with no hub.
 func (w *darkWard) restartWithoutAmal() {
-	w.loseServer()
 	w.amal.Close()
+	w.hub.Close()
+	w.stop()
+	w.bea.use(time.Minute, onScreen)
 	w.start()
 	w.bea.use(10*time.Minute, onScreen)
-	w.bea.wantDue(drugs.DueUnknown)
+	w.bea.wantDue(drugs.DueUnknown, "amal")
 	w.bea.wantOnBoard(0, 1)
 }
 
@@ -387,7 +398,7 @@ func TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses(t *testing.T) {
 		w.bea.use(time.Minute, onScreen)
 		w.bea.wantDue(drugs.DueYes)
 		w.bea.wantOnBoard(2, 0)
-		if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, english.Of(phoneUnheard)) {
+		if got := w.bea.warningsOf(cefazolinDose); strings.Contains(got, english.Of(mayHaveGiven)) {
 			t.Errorf("a dose that was ordered since draws: %s", got)
 		}
 	})

@@ -63,3 +63,13 @@ func (a *App) inDoubtOfLoss() (chains []event.Entity) {
 	}
 	return slices.DeleteFunc(chains, func(chain event.Entity) bool { return a.behind.losses.answered[chain] })
 }
+
+// lacksImported reports whether a chart may lack a record that no import has brought.
+func (a *App) lacksImported(entity event.Entity) bool {
+	var gaps bool
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { gaps = len(p.Roster().AfterFormerGaps()) > 0 })
+	if said := a.answers[entity]; gaps && said != nil && said.standing != "" {
+		return said.mayLack
+	}
+	return gaps && len(a.files().Skipped(entity)) > 0
+}

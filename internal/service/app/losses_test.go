@@ -19,9 +19,19 @@ func TestAWriteOffDoubtsOnlyTheOrdersWhoseDosesItMayHaveHad(t *testing.T) { lose
 
 func TestAGapThatNothingNamesDoubtsThemBeforeItIsWrittenOff(t *testing.T) { loseADosesPage(t, false) }
 
+// doselessSnapshots has none of them keep the dose that is to be lost.
+type doselessSnapshots struct{ clinic.Care }
+
+func (doselessSnapshots) Carry(_ event.Entity, history []event.Entry, _ bool) []bool {
+	return make([]bool, len(history))
+}
+
 func loseADosesPage(t *testing.T, writeOff bool) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &week{testSite: newTestSite(t, weekPage)}
+		w.cfg.Care = doselessSnapshots{cases.Care()}
+		w.stop()
+		w.start()
 		for n := range 4 {
 			w.apps = append(w.apps, w.enrol(fmt.Sprint("nurse-", n), "A"))
 		}
@@ -40,7 +50,7 @@ func loseADosesPage(t *testing.T, writeOff bool) {
 		lost := event.Span{From: weekPage + 1, To: 2 * weekPage}
 		for _, a := range w.apps {
 			a.host.Do(func(p *phone.Phone, _ clock.Now) {
-				lost.Term = p.Roster().Vector()[0].Term
+				lost.Term = exported[0].Position.Term
 				for _, it := range slices.Clone(p.RunStore().Items()) {
 					if (event.Spans{lost}).Overlaps(it.Span) {
 						p.RunStore().Remove(it)

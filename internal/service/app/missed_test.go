@@ -5,12 +5,26 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
+// withAndWithoutHelp runs a test in which other phones give what an app has missed, and one in which they never do.
+func withAndWithoutHelp(t *testing.T, name string, test func(t *testing.T, helped bool)) {
+	t.Run(name+", with help", func(t *testing.T) { test(t, true) })
+	t.Run(name+", with none", func(t *testing.T) { test(t, false) })
+}
+
+// wantDoseShown checks that the morphine has been given, and that nothing is in doubt.
+func (a offline) wantDoseShown() {
+	a.t.Helper()
+	if order := a.chartOf("P-1").Orders[0]; order.LastDose == 0 || order.DueState != drugs.DueYes {
+		a.t.Errorf("the order is %+v", order)
+	}
+	a.wantOnBoard(1, 0)
+}
+
 // Bea's app is closed while another ward's phone saves a dose and is switched off. Nobody writes after that.
-func TestAnAppDoubtsASavedDoseThatItMissed(t *testing.T) {
+func TestAnAppGetsOrDoubtsASavedDoseThatItMissed(t *testing.T) {
 	restartServer := func(w *darkWard) {
 		w.stop()
 		w.start()
@@ -33,8 +47,9 @@ func TestAnAppDoubtsASavedDoseThatItMissed(t *testing.T) {
 		"every phone restarts":  {then: restartPhones},
 		"the hub missed it too": {hubWasOff: true, then: restartPhones},
 	} {
-		t.Run(name, func(t *testing.T) {
+		withAndWithoutHelp(t, name, func(t *testing.T, helped bool) {
 			inWard(t, func(_ *testing.T, w *darkWard) {
+				w.hubs.stingy.Store(!helped)
 				chen, dina := w.enrol("chen", "theatre"), w.enrol("dina", "theatre")
 				w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 				w.amal.write("P-2", "drug_order", morphineOrder)
@@ -50,8 +65,12 @@ func TestAnAppDoubtsASavedDoseThatItMissed(t *testing.T) {
 				w.stop()
 				w.reopen(&w.bea)
 				w.work(time.Minute)
-				w.bea.wantDue(drugs.DueUnknown)
-				w.bea.wantOnBoard(0, 1)
+				if helped {
+					w.bea.wantDoseShown()
+				} else {
+					w.bea.wantDue(drugs.DueUnknown)
+					w.bea.wantOnBoard(0, 1)
+				}
 				if w.amal.chartOf("P-2").Orders[0].UnknownWhy == drugs.WhyOffline {
 					w.t.Error("the app that was open takes itself to be behind")
 				}
@@ -76,6 +95,7 @@ func TestANewTermPutsNothingInDoubtOnAnAppThatMissedNothing(t *testing.T) {
 func TestADoseThatWasSavedJustBeforeItsPhoneAndTheServerWentIsNotPlainlyDue(t *testing.T) {
 	for _, lasted := range []time.Duration{0, 5 * time.Second, 10 * time.Second, 20 * time.Second} {
 		withVisitor(t, lasted.String(), func(w *visitedWard) {
+			w.hubs.stingy.Store(true)
 			beas := w.fitWiFi(&w.bea)
 			w.workAll(time.Minute)
 			beas.setReach(false)
@@ -124,6 +144,24 @@ func TestAnyPhoneThatHoldsALastDoseSpeaksOfIt(t *testing.T) {
 	})
 	withVisitor(t, "at a busy site", func(w *visitedWard) {
 		w.loseTheKeepers(300)
-		knownbug.Expect(w.t, "N1136", !plainlyDue(w.bea.chartOf("P-1").Orders), "it is plainly due beside a phone that holds it")
+		w.wantDoubt(true)
+	})
+}
+
+// Only the hub is awake while the records are saved.
+func TestAnAppThatWasClosedForPagesOfRecordsGetsThemFromItsHub(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.bea.Close()
+		w.amal.write("P-1", "drug_dose", morphineDose)
+		w.amal.use(time.Second, inPocket)
+		w.amal.Close()
+		w.writeAll(2500, func(int) event.Write {
+			return event.Write{Entities: []event.Entity{patient("Q-1")}, Kind: "note", Body: []byte(`{}`)}
+		})
+		time.Sleep(time.Minute)
+		w.stop()
+		w.reopen(&w.bea)
+		w.bea.use(15*time.Second, onScreen)
+		w.bea.wantDoseShown()
 	})
 }

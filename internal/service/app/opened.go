@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -65,13 +66,10 @@ func (a *App) noteShown(d Drawing) any {
 
 // isNews reports whether a record is more than routine.
 func (o *opened) isNews(e *event.Entry) bool {
-	switch record.KindOf(e.Kind) {
-	case record.KindNote, record.KindAcknowledge:
-		return false
-	case record.KindVitals:
+	if record.KindOf(e.Kind) == record.KindVitals {
 		return o.flags != nil && o.flags(record.NewRecord(e))
 	}
-	return true
+	return !record.DescriptorOf(e.Kind).Is(kinds.Quiet)
 }
 
 // flagTest gives opened.flags for a patient.

@@ -107,8 +107,9 @@ type labels struct {
 
 func (a *App) labels(engine phone.Status) labels {
 	l := labels{unsaved: map[event.ID]event.State{}, pictures: map[event.Entity]event.State{}}
+	shared := a.shared(engine)
 	for _, w := range a.unsaved() {
-		l.unsaved[w.ID] = shownState(w, engine)
+		l.unsaved[w.ID] = shownState(w, engine, shared)
 	}
 	for id, w := range a.files().Writes() {
 		if w.Entities[0].Type == pictureType && (l.unsaved[id] != "" || !a.saved(id, event.Position{})) {
@@ -120,7 +121,7 @@ func (a *App) labels(engine phone.Status) labels {
 
 // withPicture gives a photo whose record is safe the state of its picture, which may wait long for room.
 func (l labels) withPicture(state event.State, picture event.Entity) event.State {
-	if its, unsafe := l.pictures[picture]; unsafe && (state == event.Safe || state == event.Copied) {
+	if its, unsafe := l.pictures[picture]; unsafe && (state == event.Safe || state == event.Copied || state == onTooFew) {
 		return its
 	}
 	return state
@@ -129,10 +130,14 @@ func (l labels) withPicture(state event.State, picture event.Entity) event.State
 // lastState is how far the latest write has got.
 func (a *App) lastState(engine phone.Status) event.State {
 	w := &a.ownWrites
-	if w.lastPicture == (event.Entity{}) || a.chartCache == nil {
-		return w.last.State
+	state := w.last.State
+	if state == event.Local && a.shared(engine).Has(w.last.ID) {
+		state = onTooFew
 	}
-	return a.labels(engine).withPicture(w.last.State, w.lastPicture)
+	if w.lastPicture == (event.Entity{}) || a.chartCache == nil {
+		return state
+	}
+	return a.labels(engine).withPicture(state, w.lastPicture)
 }
 
 // unlessOwn gives nil for a write that was just made on this phone, which is no news to its author.

@@ -13,11 +13,20 @@ import (
 type overtaken struct {
 	unplaced map[event.Entity]event.Position // for each of their chains, the last such entry
 	answered map[event.Entity]event.Position // how far the server's last answer went
+	unlooked map[event.Entity][]event.Entity // the chains of each chart that was folded under an early list, by its first
 }
 
-// noticeOvertaken looks through the chains of a chart that has just been folded.
+// noticeOvertaken looks through the chains of a chart that has just been folded. A server that is rebuilding could
+// not settle the matter, so under its lists that waits.
 func (a *App) noticeOvertaken(chains []event.Entity) {
 	o := &a.behind.overtaken
+	if a.listed.early != nil {
+		if o.unlooked == nil {
+			o.unlooked = map[event.Entity][]event.Entity{}
+		}
+		o.unlooked[chains[0]] = chains
+		return
+	}
 	at := a.files().Overtaken(chains)
 	for _, chain := range chains {
 		if o.answered[chain].Before(at) {
@@ -49,6 +58,11 @@ func (o *overtaken) noteAnswer(chart phone.Chart) {
 func (a *App) inDoubtOfOrder() []event.Entity {
 	if a.behind.losses.since.standing == rebuilding {
 		return nil
+	}
+	unlooked := a.behind.overtaken.unlooked
+	a.behind.overtaken.unlooked = nil
+	for _, chains := range unlooked {
+		a.noticeOvertaken(chains)
 	}
 	return slices.Collect(maps.Keys(a.behind.overtaken.unplaced))
 }

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/surge"
-	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -23,7 +22,7 @@ type otherWards struct {
 	wanted time.Time
 
 	bedTable string
-	beds     []surge.Ward // as that was read
+	beds     surge.Wards // as that was read
 }
 
 // touch notes that a chart has changed.
@@ -70,11 +69,7 @@ type Overview struct {
 
 func (a *App) overview(rows int) Overview {
 	patients, uncounted := a.patientsInCare()
-	if table := a.setting(roster.SettingBeds); table != a.others.bedTable {
-		a.others.bedTable = table
-		a.others.beds, _ = surge.ParseBeds(table) // it was checked when it was set
-	}
-	o := Overview{Overview: surge.Survey(patients, a.others.beds, a.siteNow()), Uncounted: uncounted}
+	o := Overview{Overview: surge.Survey(patients, a.beds(), a.siteNow()), Uncounted: uncounted}
 	o.AllWaiting, o.AllTheatre = len(o.Waiting), len(o.Theatre)
 	o.Waiting, o.Theatre = record.Head(o.Waiting, max(rows, 0)), record.Head(o.Theatre, max(rows, 0))
 	return o

@@ -22,8 +22,10 @@ type Paper struct {
 	Arrived      int64           `json:"arrived,omitempty"`   // at the start of the latest stay
 	Discharge    *Dated          `json:"discharge,omitempty"` // at its end
 	Operations   []Dated         `json:"operations"`
+	XRays        []Dated         `json:"xrays"`
 	Blood        []Dated         `json:"blood"`
 	Courses      []Course        `json:"courses"`
+	Answered     []Answered      `json:"answered"`
 	Notes        []Dated         `json:"notes"`
 	EarlierNotes int             `json:"earlier_notes"`
 	Letter       referral.Letter `json:"letter"`
@@ -46,7 +48,7 @@ type Course struct {
 }
 
 func (a *App) paper(key string) Paper {
-	paper := Paper{Chart: a.chart(Query{Key: key})}
+	paper := Paper{Chart: a.chart(Query{Key: key, onPaper: true})}
 	patient := a.open.patient
 	paper.Letter = referral.LetterOf(patient)
 	paper.Arrived = patient.LastStay.Arrived
@@ -60,9 +62,11 @@ func (a *App) paper(key string) Paper {
 	}
 	paper.Operations = a.dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
 	paper.Blood = a.dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
+	paper.XRays = a.dated(inOrderOfCare(append(referred[record.KindXRay], patient.LastStay.Records.Of(record.KindXRay)...))...)
 	notes := inOrderOfCare(append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = a.dated(notes[paper.EarlierNotes:]...)
+	paper.Answered, _ = a.answeredIn(patient, 1)
 	paper.Courses = []Course{}
 	inStay := map[*record.Record]bool{}
 	for _, r := range patient.LastStay.Records.Of(record.KindDose) {

@@ -1,6 +1,8 @@
 package app
 
 import (
+	"bytes"
+	"encoding/json"
 	"slices"
 
 	"lifeboat/internal/clinic/record"
@@ -8,77 +10,117 @@ import (
 	"lifeboat/internal/model/phrase"
 )
 
-// A photo is two records. The picture is a large body on an entity of its own, and a small record on the patient's
-// chart names it. Every phone follows the charts of patients in care, so a picture on one would cross the air to all of them.
-const (
-	kindPhoto   = "photo"
-	pictureType = "picture"
-)
+const pictureType = record.PictureType
 
 // A Photo is a chart's record of a picture.
 type Photo struct {
 	Picture string `json:"picture"` // its key
 	Text    string `json:"text"`
 	At      int64  `json:"at"`
+	// Bytes is the size of its file, if its author gave that. It says what a fetch would cost, and nothing rests on it.
+	Bytes float64 `json:"bytes,omitempty"`
 }
 
 // photos gives those of a timeline that stand, newest first.
 func photos(timeline []*record.Record) []Photo {
 	all := []Photo{}
-	for _, r := range slices.Backward(inOrderOfCare(record.History(timeline).Of(kindPhoto))) {
-		if key := r.Field("picture"); key != "" && len(key) <= event.MaxName {
-			all = append(all, Photo{Picture: key, Text: r.Field("text"), At: r.At()})
+	for _, r := range slices.Backward(inOrderOfCare(record.History(timeline).Of(record.KindPhoto))) {
+		if key := r.Picture().Key; key != "" {
+			size, _ := r.Number("bytes")
+			all = append(all, Photo{Picture: key, Text: r.Field("text"), At: r.At(), Bytes: size})
 		}
 	}
 	return all
 }
 
-// pictureOf gives the picture that a record names. It is zero unless the record is a photo.
-func pictureOf(r *record.Record) (picture event.Entity) {
-	if r.Kind == kindPhoto {
-		picture = event.Entity{Type: pictureType, Key: r.Field("picture")}
-	}
-	return picture
-}
+func pictureOf(r *record.Record) event.Entity { return r.Picture() }
 
-// A PictureQuery names a picture.
+// A PictureQuery names a picture, and says how much it is wanted.
 type PictureQuery struct {
 	Key string `json:"key"`
-	// Pressed is set if someone asked for it. Only then is it fetched in a rebuild, where it would hold up records.
+	// Fetch has it asked for, if it is not on this phone. Otherwise the server is only asked whether it has it.
+	Fetch bool `json:"fetch"`
+	// Pressed is set if someone chose it. Only then is it fetched in a rebuild, where it would hold up records.
 	Pressed bool `json:"pressed"`
 }
 
-// An Image is a picture as a JPEG in base 64, or else why it cannot be shown.
+// An Image says what kind of file a picture is, or else why it cannot be shown.
 type Image struct {
-	JPEG  string        `json:"jpeg,omitempty"`
+	Type  string        `json:"type,omitempty"`
 	Lacks phrase.Phrase `json:"lacks,omitempty"`
+	// Coming says that it has been asked for, and the server has yet to answer.
+	Coming bool `json:"coming,omitempty"`
+	// Late says that the server has answered, and does not have it.
+	Late bool `json:"late,omitempty"`
 }
 
-// picture gives what this phone has, and otherwise asks the server.
-func (a *App) picture(q PictureQuery) Image {
-	entity := event.Entity{Type: pictureType, Key: q.Key}
-	a.files().Follow(entity, now())
-	for _, e := range append(a.files().History(entity), a.unsent(entity)...) {
-		if jpeg := record.NewRecord(&e).Field("jpeg"); jpeg != "" {
-			return Image{JPEG: jpeg}
-		}
+// picture gives the file that this phone has, and otherwise may ask the server.
+func (a *App) picture(q PictureQuery) (Image, []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.host == nil { // it has just been closed
+		return Image{Lacks: phrase.OfError(errNotJoined)}, nil
+	}
+	if q.Fetch {
+		a.files().Follow(event.Entity{Type: pictureType, Key: q.Key}, now())
+	}
+	if image := a.heldImage(q.Key); image.File != nil {
+		return Image{Type: image.MediaType}, image.File
 	}
 	engine := a.host.Status()
 	switch {
 	case !serving(engine):
-		return Image{Lacks: phrase.Say("photo.offline")}
+		return Image{Lacks: phrase.Say("photo.offline")}, nil
 	case a.rebuilding(engine) && !q.Pressed:
-		return Image{Lacks: phrase.Say("photo.rebuilding")}
+		return Image{Lacks: phrase.Say("photo.rebuilding")}, nil
+	case a.askAfterPicture(q.Key, q.Fetch):
+		return Image{Lacks: phrase.Say("photo.notArrived"), Late: true}, nil
+	case !q.Fetch:
+		return Image{Lacks: phrase.Say("photo.notFetched")}, nil
 	}
-	// A picture is on no list of charts in use, so nothing else would tell this phone that it has reached the server.
-	last := a.answers[entity]
-	answered := last != nil && last.standing != ""
-	if answered && since(last.asked) >= askAgain {
-		last.standing = ""
+	return Image{Lacks: phrase.Say("photo.fetching"), Coming: true}, nil
+}
+
+// A NewPicture says where a file that staff have chosen is to be kept.
+type NewPicture struct {
+	Key     string `json:"key"`
+	Patient string `json:"patient"`
+}
+
+// writePicture keeps a file as it is, and returns once that is on the disk. It keeps one picture for each key, however often it is sent.
+func (a *App) writePicture(p NewPicture, file []byte) (event.ID, error) {
+	image, err := record.ImageFrom(file)
+	if err != nil {
+		return event.ID{}, err
 	}
-	a.ask(entity, engine, askAgain)
-	if answered {
-		return Image{Lacks: phrase.Say("photo.notArrived")}
+	w := image.Write(p.Key, p.Patient)
+	w.Form = p.Key
+	return a.record(func() ([]event.Event, error) {
+		own, err := a.submitOne(w)
+		return []event.Event{own}, err
+	})
+}
+
+// A file goes to or from the screens as it is, after its call's JSON and this byte, which that JSON never has.
+const beforeFile = '\n'
+
+// takingFile adapts a request that comes with a file.
+func takingFile[In, Out any](f func(*App, In, []byte) (Out, error)) answerer {
+	return func(a *App, argument []byte) ([]byte, error) {
+		head, file, _ := bytes.Cut(argument, []byte{beforeFile})
+		return waiting(func(a *App, in In) (Out, error) { return f(a, in, file) })(a, head)
 	}
-	return Image{Lacks: phrase.Say("photo.fetching")}
+}
+
+// givingFile adapts a request whose answer may have one.
+func givingFile[In, Out any](f func(*App, In) (Out, []byte)) answerer {
+	return func(a *App, argument []byte) ([]byte, error) {
+		var in In
+		if err := json.Unmarshal(bytes.TrimSuffix(argument, []byte{beforeFile}), &in); err != nil {
+			return nil, err
+		}
+		out, file := f(a, in)
+		head, err := json.Marshal(out)
+		return slices.Concat(head, []byte{beforeFile}, file), err
+	}
 }

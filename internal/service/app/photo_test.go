@@ -1,8 +1,10 @@
 package app
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,16 +16,30 @@ import (
 	"lifeboat/internal/service/english"
 )
 
+type shownPicture struct {
+	Image
+	file []byte
+}
+
+// show asks for a picture as a screen does.
+func (a offline) show(key string) shownPicture { return a.glance(PictureQuery{Key: key, Fetch: true}) }
+
+func (a offline) glance(q PictureQuery) (shown shownPicture) {
+	head, file, _ := bytes.Cut(must(a.Call("picture", []byte(asJSON(q)))), []byte{beforeFile})
+	must(0, json.Unmarshal(head, &shown.Image))
+	shown.file = file
+	return shown
+}
+
 func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestSite(t, 256)
 		author, reader := s.enrol("author", "A"), s.enrol("reader", "A")
 		noise := make([]byte, 200_000)
 		must(rand.Read(noise))
-		jpeg := base64.StdEncoding.EncodeToString(noise)
 		author.write("P", "register", `"body":{"name":"Amina","ward":"A"}`)
 		named := author.write("P", "photo", `"body":{"picture":"k","text":"left shin"}`)
-		show := func(a offline) Image { return ask[Image](a, "picture", `{"key":"k"}`) }
+		show := func(a offline) shownPicture { return a.show("k") }
 
 		reader.use(10*time.Second, onScreen)
 		show(reader)
@@ -33,8 +49,8 @@ func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 		}
 
 		s.forgetSent()
-		ask[string](author, "write", fmt.Sprintf(`{"type":"picture","key":"k","kind":"picture","body":{"jpeg":%q}}`, jpeg))
-		if show(author).JPEG != jpeg {
+		ask[string](author, "write", fmt.Sprintf(`{"type":"picture","key":"k","kind":"picture","body":{"jpeg":%q}}`, base64.StdEncoding.EncodeToString(noise)))
+		if !bytes.Equal(show(author).file, noise) {
 			t.Error("its author cannot see it")
 		}
 		chart := ask[Chart](reader, "chart", `{"key":"P"}`)
@@ -42,12 +58,21 @@ func TestAPictureCrossesOnlyToThePhoneThatShowsIt(t *testing.T) {
 		if len(chart.Photos) != 1 || chart.Photos[0].Text != "left shin" {
 			t.Errorf("the chart has the photos %+v", chart.Photos)
 		}
+		for _, key := range []string{"k", "never", "k", "never"} {
+			reader.use(askAgain, onScreen)
+			if got := reader.glance(PictureQuery{Key: key}); len(got.file) > 0 {
+				t.Errorf("%s was fetched unasked", key)
+			}
+		}
+		if here, never := reader.glance(PictureQuery{Key: "k"}), reader.glance(PictureQuery{Key: "never"}); here.Late || !never.Late {
+			t.Errorf("the one that the server has is late: %t, and the one that it lacks: %t", here.Late, never.Late)
+		}
 		if sent := s.bytesSent(&wire.Chart{}) + s.bytesSent(&wire.Charts{}); sent > 10_000 {
 			t.Errorf("%d bytes of charts were sent before anyone looked", sent)
 		}
 		show(reader)
 		reader.use(time.Second, onScreen)
-		if got := show(reader); got.JPEG != jpeg {
+		if got := show(reader); !bytes.Equal(got.file, noise) {
 			t.Errorf("another phone is told %q", english.Of(got.Lacks))
 		}
 		if keys := reader.boardKeys(); len(keys) != 1 || len(ask[Found](reader, "find", `"k"`).Matches) > 0 {

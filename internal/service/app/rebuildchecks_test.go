@@ -35,7 +35,7 @@ func TestNoCheckPassesInSilenceWhileRecordsAreBeingGathered(t *testing.T) {
 			other.Close()
 		}
 		ordering := func(drug string) []phrase.Phrase {
-			return ask[[]phrase.Phrase](nurse, "warnings", fmt.Sprintf(
+			return nurse.warnings(fmt.Sprintf(
 				`{"now":%d,"write":{"type":"patient","key":"P-1","kind":"drug_order","body":{"drug":%q}}}`, time.Now().UnixMilli(), drug))
 		}
 
@@ -60,8 +60,8 @@ func TestNoCheckPassesInSilenceWhileRecordsAreBeingGathered(t *testing.T) {
 			t.Errorf("afterwards the recalled bag draws %q", got)
 		}
 		for _, when := range []string{"afterwards", "after a restart"} {
-			if got := ask[struct{ Warnings []string }](nurse, "checkUnit", `{"number":"WBB-2","code":"RC","patient":"P-1"}`); len(got.Warnings) > 0 {
-				t.Errorf("%s a sound bag draws %q", when, got.Warnings)
+			if got := nurse.checkUnit(`{"number":"WBB-2","code":"RC","patient":"P-1"}`); len(got.Findings.Texts()) > 0 {
+				t.Errorf("%s a sound bag draws %q", when, got.Findings.Texts())
 			}
 			if got := ask[WristbandCheck](nurse, "checkWristband", `"P-3"`); len(got.Doubts) > 0 {
 				t.Errorf("%s a new wristband gives %+v", when, got)

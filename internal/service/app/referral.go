@@ -5,8 +5,10 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/referral"
 )
@@ -16,6 +18,8 @@ type ReferralToMake struct {
 	Key   string `json:"key"`
 	Site  string `json:"site"` // its name
 	Carer string `json:"carer"`
+	// Pictures are the keys of those that are to go with it, each of which must be on this phone.
+	Pictures []string `json:"pictures"`
 }
 
 // refer makes a referral of what this phone has, signed with the phone's own key. It needs no server.
@@ -28,7 +32,13 @@ func (a *App) refer(asked ReferralToMake) (referral.Made, error) {
 	}
 	site := a.site()
 	site.Doubt = a.doubtOfDoses(chart.Chains)
-	contents, err := referral.Gather(site, engine.Site, a.open.patient, cover)
+	pictures := referral.Chosen{}
+	for _, key := range asked.Pictures {
+		if pictures[key] = a.heldImage(key).File; pictures[key] == nil {
+			return referral.Made{}, phrase.Error("referral.pictureNotHere")
+		}
+	}
+	contents, err := referral.Gather(site, engine.Site, a.open.patient, cover, pictures)
 	if err != nil {
 		return referral.Made{}, err
 	}
@@ -41,9 +51,10 @@ func (a *App) refer(asked ReferralToMake) (referral.Made, error) {
 
 // A ReferralToAdmit is a file from another site.
 type ReferralToAdmit struct {
-	File  []byte `json:"file"`
-	Code  string `json:"code"`
-	Carer string `json:"carer"`
+	File    []byte           `json:"file"`
+	Code    string           `json:"code"`
+	Answers referral.Answers `json:"answers"`
+	Carer   string           `json:"carer"`
 }
 
 // readReferral says what taking a file in would do. It first asks the server who has the patient's wristband here.
@@ -73,7 +84,13 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 		c.askHub([]event.Entity{band})
 		return !c.files().MayHaveMissed(band) && !c.lacksSaved(engine) && !c.files().Card(band).Met
 	}
-	return referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows, Now: c.siteNow()}, contents)
+	intake, err := referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows, Now: c.siteNow(), Answers: asked.Answers}, contents)
+	for _, shown := range intake.Questions { // each says who is on a chart, and what they are allergic to
+		c.host.Do(func(p *phone.Phone, now clock.Now) {
+			p.LogReading(now, access.OpenedChart, patient(shown.Wristband), "")
+		})
+	}
+	return intake, err
 }
 
 // admit takes a referral into this phone's ward, and gives the patient's wristband once it is all on the disk.
@@ -91,4 +108,15 @@ func (a *App) admit(asked ReferralToAdmit) (string, error) {
 		return written, err
 	})
 	return intake.Patient, err
+}
+
+// An OfferToContinue names a patient, and one of the orders that their referral offers.
+type OfferToContinue struct {
+	Key    string `json:"key"`
+	Origin string `json:"origin"`
+}
+
+// nextDose gives the time that staff are asked to confirm as they continue an order, or zero.
+func (a *App) nextDose(asked OfferToContinue) (int64, error) {
+	return referral.NextDose(a.site(), asked.Key, asked.Origin, a.siteNow())
 }

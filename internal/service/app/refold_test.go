@@ -220,3 +220,20 @@ func TestAUnitsAlertSaysIfThePhoneLacksTheChartsThatMayHaveEndedIt(t *testing.T)
 		expect("two days later, with no server", true)
 	})
 }
+
+func TestTheStampOfAPostedDoseHasNoLineFoldedAtOnce(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.mu.Lock()
+		defer w.bea.mu.Unlock()
+		files := w.bea.files()
+		dose := event.Event{ID: event.ID{Phone: 99, Boot: 1, Counter: 1}}
+		dose.Entities, dose.Kind, dose.Body = []event.Entity{patient("P-1")}, "drug_dose", []byte(`{"drug":"cefazolin"}`)
+		files.FilePost(dose, now(), func(*event.Entry, int) bool { return true })
+		clear(w.bea.board.stale)
+		stamped := event.Entry{Event: dose, Position: event.Position{Term: w.bea.pace.term + 1, Seq: 1}, Counts: []uint32{1}}
+		files.FileNews([]event.Entry{stamped}, now(), func(event.Entity) bool { return true })
+		if _, later := w.bea.board.later[patient("P-1")]; len(w.bea.board.stale) > 0 || !later {
+			t.Errorf("%v is to be folded at once, and the line later: %t", w.bea.board.stale, later)
+		}
+	})
+}

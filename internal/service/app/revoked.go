@@ -21,6 +21,7 @@ func (a *App) eraseCharts() bool {
 	a.behind = behind{}
 	a.listed = listed{}
 	a.open = opened{}
+	a.colleagues = colleagues{}
 	clear(a.answers)
 	a.version++
 	return true

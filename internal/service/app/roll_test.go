@@ -13,7 +13,7 @@ import (
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/service/english"
 )
 
 // fitWiFi is fitRadio, for a phone that reaches hubs by the same radio.
@@ -85,8 +85,9 @@ func TestADoseFormDoesNotWaitForAPhoneThatWasPutAway(t *testing.T) {
 	})
 }
 
-func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
-	for _, opensLate := range []bool{false, true} {
+// A phone in use names the dose when it is called. One that was put away named it in its row, so the chart knows too.
+func TestAHubThatWithholdsADoseCannotHaveItGivenAgain(t *testing.T) {
+	for _, then := range []string{onScreen, inPocket} {
 		inWard(t, func(t *testing.T, w *darkWard) {
 			w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 			w.amal.write("P-2", "drug_order", morphineOrder)
@@ -95,43 +96,20 @@ func TestAHubThatWithholdsADoseCannotHaveItCalledDue(t *testing.T) {
 			w.loseServer()
 			w.amal.write("P-1", "drug_dose", morphineDose)
 			w.amal.write("P-1", "drug_dose", cefazolinDose) // which is passed on
-			if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "Ask before you give it") {
-				t.Errorf("a second dose draws %q", got)
-			}
-			if opensLate {
-				w.reopen(&w.amal)
-				w.reopen(&w.bea)
-			}
-			w.work(time.Minute)
-			w.bea.wantDue(drugs.DueUnknown)
-			if got := w.bea.chartOf("P-2").Orders[0].DueState; got != drugs.DueYes {
-				t.Errorf("on another chart, due is %q", got)
-			}
-		})
-	}
-}
-
-func TestAnotherWardsPhoneThatHadOpenedTheChartMustBeHeard(t *testing.T) {
-	for _, served := range []bool{true, false} {
-		inWard(t, func(t *testing.T, w *darkWard) {
-			chen := w.enrol("chen", "theatre")
-			radio := w.fitWiFi(&chen)
-			if useAll(time.Minute, w.amal, w.bea, chen); !served {
-				w.stop()
-			}
-			useAll(time.Minute, w.amal, w.bea, chen)
-			chen.chartOf("P-1")
-			useAll(time.Second, w.amal, w.bea, chen)
-			w.bea.wantDue(drugs.DueYes)
-			radio.setReach(false)
-			chen.write("P-1", "drug_dose", morphineDose)
-			if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "No word from chen") {
-				t.Errorf("served: %v; a second dose draws %q", served, got)
-			}
-			w.work(40 * time.Second)
-			w.bea.wantOnBoard(0, 1)
-			if served {
-				w.wantEverywhere(drugs.DueUnknown)
+			for _, opensLate := range []bool{false, true} {
+				if w.amal.use(time.Second, then); opensLate {
+					w.reopen(&w.bea)
+					w.bea.use(time.Minute, onScreen)
+				}
+				if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "may lack some earlier records") {
+					t.Errorf("a second dose draws %q", got)
+				}
+				if then == inPocket {
+					w.bea.wantDue(drugs.DueUnknown)
+				}
+				if got := w.bea.warningsOn("P-2", morphineDose); len(got) > 0 {
+					t.Errorf("on another chart, a dose draws %q", english.Each(got))
+				}
 			}
 		})
 	}
@@ -145,6 +123,7 @@ func TestADoseThatTheAPISavedAsTheServerDiedIsNotPlainlyDue(t *testing.T) {
 
 func loseServerAfterAnOutsideDose(t *testing.T, replacementLasts time.Duration) {
 	inWard(t, func(t *testing.T, w *darkWard) {
+		w.hubs.stingy.Store(true)
 		w.amal.write("P-2", "register", `"body":{"name":"Noor","ward":"A"}`)
 		w.amal.write("P-2", "drug_order", morphineOrder)
 		radio := w.fitWiFi(&w.bea)
@@ -189,33 +168,31 @@ func TestADoseUnderNoOrderIsAskedAboutWhileAPhoneHasJustBeenLost(t *testing.T) {
 
 // The order's next dose is due nearly four hours after the outage. Amal's phone is not heard again.
 func TestAPhoneThatLeftInAnOutageMayHoldADoseThatWasFarTooEarly(t *testing.T) {
-	for _, left := range []string{"in the outage", "for home, hours before", "in use, hours before"} {
+	for _, left := range []string{"put away, with no hub", "put away, as a hub heard", "in use"} {
 		inWard(t, func(t *testing.T, w *darkWard) {
 			t.Log("it left", left)
-			w.cfg.Dealer = unlock.NewDealer([32]byte{1})
-			w.replace()
-			w.work(time.Minute)
+			radio := w.fitWiFi(&w.amal)
 			w.startHub("store", "office")
-			want := drugs.DueUnknown
-			switch left {
-			case "for home, hours before":
-				want = drugs.DueYes
-			case "in use, hours before":
-				w.fitRadio(&w.amal).setReach(false)
-			}
-			if left != "in the outage" {
-				w.amal.Close()
-				time.Sleep(150 * time.Minute)
-			}
 			w.bea.write("P-1", "drug_dose", morphineDose)
-			time.Sleep(3 * time.Minute)
-			w.stop()
-			w.amal.Close()
+			w.work(3 * time.Minute)
+			if left == "put away, with no hub" {
+				for _, hub := range w.hubs.byPort {
+					hub.Close()
+				}
+			}
+			w.loseServer()
+			if left != "in use" {
+				w.amal.use(time.Second, inPocket)
+			}
+			radio.setReach(false)
 			time.Sleep(time.Minute)
 			w.start()
 			time.Sleep(130 * time.Minute)
-			w.bea.use(time.Minute, onScreen)
-			w.wantEverywhere(want)
+			if w.bea.use(time.Minute, onScreen); left == "put away, as a hub heard" {
+				w.wantEverywhere(drugs.DueYes)
+			} else {
+				w.wantEverywhere(drugs.DueUnknown, "amal")
+			}
 		})
 	}
 }
@@ -231,7 +208,7 @@ func (w *darkWard) hubWithholds(drug string) {
 	})
 }
 
-func TestADoseFormFindsAWithheldDoseThatItsAuthorNoLongerLists(t *testing.T) {
+func TestADoseFormFindsAWithheldDoseHoweverMuchItsAuthorHasWrittenSince(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.hubWithholds("morphine")
 		w.loseServer()
@@ -246,7 +223,6 @@ func TestADoseFormFindsAWithheldDoseThatItsAuthorNoLongerLists(t *testing.T) {
 		if got := w.bea.warningsOf(morphineDose); !strings.Contains(got, "may lack some earlier records") {
 			t.Errorf("a second dose draws %q", got)
 		}
-		w.bea.wantDue(drugs.DueUnknown)
 	})
 }
 

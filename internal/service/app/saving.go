@@ -31,7 +31,8 @@ type saving struct {
 	saved          time.Time
 	size           int // the bytes that a save would have written at the last look
 	unsaved        bool
-	fetched, filed int // entries, since then
+	never          bool // see Attach
+	fetched, filed int  // entries, since then
 
 	step func() (struct{}, bool) // of the chart cache's tidying; nil unless a save is under way
 	stop func()
@@ -52,7 +53,7 @@ func (a *App) saveDue(engine phone.Status, visible bool) bool {
 		allowed = wait.Seconds() * saveRateVisible
 	}
 	switch {
-	case !s.unsaved:
+	case !s.unsaved || s.never:
 		return false
 	case s.filed >= manyFiled || s.fetched >= manyFetched && (a.behind.settled || !serving(engine)):
 		return true

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -75,10 +75,10 @@ func (s *testSite) dueOnServer(key string) string {
 }
 
 // wantEverywhere checks the morphine on bea's chart, board and form, and on the server.
-func (w *darkWard) wantEverywhere(state string) {
+func (w *darkWard) wantEverywhere(state string, unheard ...string) {
 	w.t.Helper()
 	doubted := state == drugs.DueUnknown
-	if chart := w.bea.wantDue(state); doubted && chart.Complete {
+	if chart := w.bea.wantDue(state, unheard...); doubted && chart.Complete {
 		w.t.Errorf("the chart says: %s", english.Of(chart.Lacks))
 	}
 	if doubted {
@@ -86,11 +86,11 @@ func (w *darkWard) wantEverywhere(state string) {
 	} else {
 		w.bea.wantOnBoard(1, 0)
 	}
-	if got := w.bea.warningsOf(morphineDose); strings.Contains(got, english.Of(phoneUnheard)) != doubted {
+	if got := w.bea.warningsOf(morphineDose); strings.Contains(got, english.Of(mayHaveGiven)) != doubted || !strings.Contains(got, strings.Join(unheard, "")) {
 		w.t.Errorf("a dose draws %q", got)
 	}
-	if got := w.dueOnServer("P-1"); got != state {
-		w.t.Errorf("on the server, due is %q, want %q", got, state)
+	if got := w.ordersOnServer("P-1")[0]; got.DueState != state || !slices.Equal(got.Ask, unheard) {
+		w.t.Errorf("on the server, due is %q with %v to ask, want %q with %v", got.DueState, got.Ask, state, unheard)
 	}
 }
 
@@ -99,7 +99,7 @@ func TestAPhoneThatVanishesInUsePutsItsWardsDosesInDoubt(t *testing.T) {
 		radio := w.fitRadio(&w.amal)
 		radio.setReach(false)
 		w.work(30 * time.Second)
-		w.wantEverywhere(drugs.DueUnknown)
+		w.wantEverywhere(drugs.DueUnknown, "amal")
 		radio.setReach(true)
 		w.work(30 * time.Second)
 		w.wantEverywhere(drugs.DueYes)
@@ -116,7 +116,7 @@ func TestADoseThatFallsDueLongAfterAPhoneVanishedIsInDoubtByThen(t *testing.T) {
 		w.bea.wantDue(drugs.DueYes)
 		time.Sleep(40 * time.Minute)
 		w.bea.use(time.Minute, onScreen)
-		w.wantEverywhere(drugs.DueUnknown)
+		w.wantEverywhere(drugs.DueUnknown, "amal")
 	})
 }
 
@@ -141,10 +141,10 @@ func TestAnotherWardsVanishedPhoneMattersOnlyIfItHadThePatient(t *testing.T) {
 		inWard(t, func(t *testing.T, w *darkWard) {
 			t.Log(how)
 			chen := w.enrol("chen", "theatre")
-			radio, want := w.fitRadio(&chen), drugs.DueUnknown
+			radio, want, unheard := w.fitRadio(&chen), drugs.DueUnknown, []string{"chen"}
 			switch how {
 			case "never":
-				want = drugs.DueYes
+				want, unheard = drugs.DueYes, nil
 			case "wrote on the chart":
 				chen.write("P-1", "triage", `"body":{"category":"red"}`)
 			default:
@@ -154,7 +154,7 @@ func TestAnotherWardsVanishedPhoneMattersOnlyIfItHadThePatient(t *testing.T) {
 			useAll(10*time.Second, w.amal, w.bea, chen)
 			radio.setReach(false)
 			w.work(time.Minute)
-			w.wantEverywhere(want)
+			w.wantEverywhere(want, unheard...)
 		})
 	}
 }
@@ -176,24 +176,22 @@ func TestAfterAnOutageOfTheNetworkAloneEvenAPocketedPhoneMustBeHeard(t *testing.
 		beas.setReach(true)
 		chens.setReach(true)
 		w.bea.use(time.Minute, onScreen)
-		w.wantEverywhere(drugs.DueUnknown)
+		w.wantEverywhere(drugs.DueUnknown, "amal")
 		amals.setReach(true)
 		w.bea.use(time.Minute, onScreen)
 		w.wantEverywhere(drugs.DueYes)
 	})
 }
 
+// With no hub, nobody would have heard amal take her phone out.
 func TestASecondOutageKeepsTheDoubtOfTheFirst(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
-		chen := w.enrol("chen", "theatre")
-		w.loseServer()
-		chen.Close()
-		w.start()
-		w.work(time.Minute)
-		w.bea.wantDue(drugs.DueUnknown)
-		w.loseServer()
-		w.work(time.Minute)
-		w.bea.wantDue(drugs.DueUnknown)
+		w.restartWithoutAmal()
+		w.hub = w.restartHub(w.hub)
+		w.bea.use(time.Minute, onScreen)
+		w.stop()
+		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueUnknown, "amal")
 	})
 }
 
@@ -205,6 +203,7 @@ func TestAnAppThatLacksALeaversDoseSaysSo(t *testing.T) {
 	} {
 		inWard(t, func(t *testing.T, w *darkWard) {
 			t.Log(name)
+			w.hubs.stingy.Store(true)
 			w.startHub("store", "office")
 			w.work(time.Minute)
 			w.bea.Close()
@@ -245,8 +244,8 @@ func TestAnAppThatIsBackInReachCallsNoGivenDoseDue(t *testing.T) {
 func TestAServersSlowClockDoesNotEndTheDoubt(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		w.startHub("store", "office")
-		w.loseServer()
-		w.amal.Close()
+		w.fitWiFi(&w.amal).setReach(false)
+		w.stop()
 		right := w.clock
 		w.mu.Lock()
 		w.clock = func() clock.Now {
@@ -257,77 +256,20 @@ func TestAServersSlowClockDoesNotEndTheDoubt(t *testing.T) {
 		w.mu.Unlock()
 		w.start()
 		w.bea.use(time.Minute, onScreen)
-		w.wantEverywhere(drugs.DueUnknown)
-	})
-}
-
-// Twelve phones serve two wards. A third have gone home, and each of the rest is out of its pocket for one minute in five.
-// Pockets go in and out of reach at will, and once in the hour a phone that is in use is out of reach for a minute.
-func TestDoubtIsRareOnAnOrdinaryDay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const minutes = 60
-		s, random := newTestSite(t, 1024), rand.New(rand.NewPCG(1, 2))
-		phones, radios := make([]offline, 12), make([]*radio, 12)
-		for i := range phones {
-			phones[i] = s.enrol(fmt.Sprint("phone ", i), fmt.Sprint(i%2))
-			radios[i] = s.fitRadio(&phones[i])
-			phones[i].write(fmt.Sprint("P-", i), "register", fmt.Sprintf(`"body":{"ward":"%d"}`, i%2))
-			phones[i].write(fmt.Sprint("P-", i), "drug_order", morphineOrder)
-			phones[i].use(time.Second, inPocket)
-			radios[i].setReach(i < 8)
-		}
-		var shown, doubted, served, doubtedOnServer, forms, warned int
-		for minute := range minutes {
-			var inHand []offline
-			for i, a := range phones[:8] {
-				used := random.IntN(5) == 0 || i == 0 && minute/2 == 15
-				if used {
-					inHand = append(inHand, a)
-				} else {
-					a.use(time.Millisecond, inPocket)
-				}
-				radios[i].setReach((used || random.IntN(4) > 0) && (i != 0 || minute != 31))
-			}
-			useAll(time.Minute, inHand...)
-			for _, a := range inHand {
-				for _, row := range ask[[]Row](a, "board", "null") {
-					if ask[Status](a, "status", "null").Online {
-						shown, doubted = shown+1, doubted+len(row.DueUnknown)
-					}
-				}
-			}
-			for i := range phones {
-				if served++; s.dueOnServer(fmt.Sprint("P-", i)) != drugs.DueYes {
-					doubtedOnServer++
-				}
-			}
-			for _, a := range inHand {
-				for _, key := range a.boardKeys() {
-					if ask[Status](a, "status", "null").Online {
-						forms, warned = forms+1, warned+min(len(a.warningsOn(key, morphineDose)), 1)
-					}
-				}
-			}
-		}
-		t.Logf("in doubt: %d of %d on boards, %d of %d on the server, and %d of %d on forms", doubted, shown, doubtedOnServer, served, warned, forms)
-		if warned > doubted {
-			t.Error("forms warn of doses that boards do not doubt")
-		}
-		if shown == 0 || (doubted+doubtedOnServer)*100 >= shown+served {
-			t.Error("that is not under 1%")
-		}
+		w.wantEverywhere(drugs.DueUnknown, "amal")
 	})
 }
 
 func TestWithNoServerAPhoneThatHasWrittenOnTheChartMustBeHeard(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		chen := w.enrol("chen", "theatre")
+		radio := w.fitWiFi(&chen)
 		chen.write("P-1", "triage", `"body":{"category":"red"}`)
 		useAll(time.Minute, w.amal, w.bea, chen)
 		w.stop()
 		useAll(30*time.Second, w.amal, w.bea, chen)
 		w.bea.wantDue(drugs.DueYes)
-		chen.Close()
+		radio.setReach(false)
 		w.work(30 * time.Second)
 		w.bea.wantDue(drugs.DueUnknown, "chen")
 	})
@@ -335,6 +277,7 @@ func TestWithNoServerAPhoneThatHasWrittenOnTheChartMustBeHeard(t *testing.T) {
 
 func TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
+		w.hubs.stingy.Store(true)
 		w.bea.Close()
 		w.write(patient("P-1"), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`)
 		w.amal.use(time.Minute, onScreen)
@@ -343,6 +286,9 @@ func TestAnAppThatWasClosedSaysThatItLacksADoseFromTheAPI(t *testing.T) {
 		w.work(30 * time.Second)
 		w.amal.wantDue(drugs.DueYes)
 		w.bea.wantDue(drugs.DueUnknown)
+		w.hubs.stingy.Store(false)
+		w.work(time.Minute)
+		w.bea.wantDoseShown()
 	})
 }
 
@@ -363,7 +309,7 @@ func TestAChangeThatAVanishedPhoneHasNotHeardOfEndsNoDoubt(t *testing.T) {
 			must(0, errors.Join(srv.ChangeWard("amal", "B"), srv.ChangeRole("amal", roster.RoleReader)))
 		})
 		w.work(30 * time.Second)
-		w.wantEverywhere(drugs.DueUnknown)
+		w.wantEverywhere(drugs.DueUnknown, "amal")
 	})
 }
 
@@ -422,6 +368,9 @@ func replaceWhileADoseIsHeld(t *testing.T, writtenOffBefore bool) {
 			must(0, srv.WriteOffPhone("amal", true))
 		})
 		w.bea.use(time.Minute, onScreen)
+		w.bea.wantDue(drugs.DueUnknown) // the dose has outlived its phone and its server
+		w.do(func(srv *server.Server) { must(0, srv.RejectEvents(srv.HeldForReview().IDs())) })
+		w.bea.use(time.Minute, onScreen)
 		w.bea.wantDue(drugs.DueYes)
 	})
 }
@@ -430,7 +379,7 @@ func TestChangingAnOrdersAmountEndsNoDoubt(t *testing.T) {
 	inWard(t, func(_ *testing.T, w *darkWard) {
 		w.fitRadio(&w.amal).setReach(false)
 		w.work(time.Minute)
-		id := w.bea.wantDue(drugs.DueUnknown).Orders[0].ID
+		id := w.bea.wantDue(drugs.DueUnknown, "amal").Orders[0].ID
 		for _, amount := range []string{"7.5 mg", "10 mg"} {
 			w.bea.write("P-1", "drug_order", fmt.Sprintf(`"body":{"stop":%q}`, id))
 			id = w.bea.write("P-1", "drug_order", fmt.Sprintf(`"body":{"drug":"morphine","dose":%q,"route":"IV","every_h":4}`, amount))

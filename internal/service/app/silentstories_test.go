@@ -29,7 +29,8 @@ var (
 //   - No dose is called saved that its server has not got.
 //   - Once all is well, the server has every dose, and no other is in doubt.
 //
-// Nobody gives a dose on a phone that they took out of a pocket in a dead spot, since nothing can show that.
+// Nobody gives a dose on a phone that they took out of a pocket where no relay heard that, since nothing can show it.
+// But after an outage with no hub, any phone may have been used.
 func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
 	seeds := []int{1551, 313583} // each found a rare bug
 	for i := range *silentStories {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/heard"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -25,6 +26,8 @@ type silentWard struct {
 	leaver       string
 	leaverTold   bool // a server that knew of her leaving has had time to tell a phone
 	leaverLost   bool // it was destroyed before that
+	hasHub       bool
+	downFor      time.Duration
 	down         bool
 	rebuilt      bool
 	serversClock wrongClock
@@ -37,7 +40,9 @@ type nurse struct {
 	name                            string
 	clock                           wrongClock
 	pocketed, outOfReach, readsFail bool
-	unknowable                      bool // the server's last word from her phone is that it was put away
+	// These say that the last word from her phone was that it had been put away: its last to the server that runs now, and
+	// its last to any relay.
+	awayToServer, awayToRelay bool
 }
 
 // A wrongClock is how many milliseconds a device's calendar is fast.
@@ -63,7 +68,7 @@ func newSilentWard(t *testing.T, random *rand.Rand) *silentWard {
 	w.mu.Unlock()
 	w.start()
 	time.Sleep(10 * time.Second)
-	if random.IntN(2) == 0 {
+	if w.hasHub = random.IntN(2) == 0; w.hasHub {
 		t.Log("there is a hub")
 		w.startHub("desk", "office")
 	}
@@ -119,7 +124,7 @@ func (w *silentWard) step() {
 }
 
 func (w *silentWard) giveDose(n *nurse) {
-	if !n.pocketed && !n.unknowable && len(w.doses) < silentPatients {
+	if !n.pocketed && !n.awayToServer && !n.awayToRelay && len(w.doses) < silentPatients {
 		w.doses = append(w.doses, n.write(patientKey(len(w.doses)), "drug_dose", morphineDose))
 	}
 }
@@ -133,7 +138,8 @@ func (w *silentWard) giveOutsideDose(*nurse) {
 }
 
 func (w *silentWard) restart(n *nurse) {
-	n.unknowable = n.unknowable || serving(n.Host().Status()) // until it has a link again
+	n.awayToServer = n.awayToServer || serving(n.Host().Status()) // until it has a link again
+	n.awayToRelay = n.awayToRelay || n.hasRelay()
 	n.Close()
 	n.App = must(Open(Config{
 		Store: n.records, Cache: n.cache, Dial: n.dial, DialHub: n.dialHub, Clock: n.clock.source(), Origin: "https://site.test",
@@ -146,7 +152,9 @@ func (w *silentWard) cutPower(n *nurse) {
 	n.records, n.cache = n.records.Clone(), n.cache.Clone()
 	n.records.Crash(rand.New(rand.NewPCG(w.random.Uint64(), 0)))
 	n.failReads(n.readsFail)
+	toServer, toRelay := n.awayToServer, n.awayToRelay
 	w.restart(n)
+	n.awayToServer, n.awayToRelay = toServer, toRelay // a power cut tells nobody
 }
 
 func (w *silentWard) toggleWiFi(n *nurse) {
@@ -227,15 +235,25 @@ func (w *silentWard) pass(d time.Duration) {
 		}
 	}
 	synctest.Wait()
+	if w.downFor += d; !w.down {
+		w.downFor = 0
+	}
 	for _, n := range w.nurses {
 		if w.leaver != "" && !w.leaverLost && d >= 30*time.Second && serving(n.Host().Status()) {
 			w.leaverTold = true
 		}
 		if w.down || serving(n.Host().Status()) {
-			n.unknowable = n.pocketed && !w.down
+			n.awayToServer = n.pocketed && !w.down
+		}
+		if n.hasRelay() {
+			n.awayToRelay = n.pocketed
+		} else if w.down && !w.hasHub && w.downFor > heard.LongestGap {
+			n.awayToRelay = false
 		}
 	}
 }
+
+func (n *nurse) hasRelay() bool { return serving(n.Host().Status()) || n.inTouch() }
 
 func (w *silentWard) mend() {
 	if w.down {

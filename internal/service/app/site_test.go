@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/codec"
@@ -47,6 +48,9 @@ type testSite struct {
 	last   server.Conn
 	writes int
 	sent   map[string]int // bytes, by the type of message
+	// delays, if set, picks the messages of the server's that wait in delayed.
+	delays  func(wire.Message) bool
+	delayed []server.Send
 }
 
 // The codec's shared zipper makes its channels when it is first used, which must not be inside a bubble.
@@ -71,7 +75,7 @@ func newTestSite(t *testing.T, pageSize int) *testSite {
 	s := &testSite{t: t, root: root, clock: clock.System(), store: memstore.New(), fileCache: memstore.NewFileCache(), sent: map[string]int{}, queue: 1 << 14}
 	s.cfg = server.Config{
 		Identity: identity, New: true, Addresses: []string{"https://site.test"}, PageSize: pageSize, Essential: record.EssentialKinds,
-		Care: clinic.Care{}, HandoverKeys: []*ecdh.PrivateKey{must(ecdh.X25519().GenerateKey(rand.Reader))},
+		Care: clinic.Care{}, Topics: topics.Of, HandoverKeys: []*ecdh.PrivateKey{must(ecdh.X25519().GenerateKey(rand.Reader))},
 	}
 	s.start()
 	s.cfg.New = false
@@ -152,12 +156,27 @@ func (s *testSite) pass(send server.Send) {
 		if chunk, ok := m.(*wire.Chunk); ok {
 			m, _ = new(wire.Assembly).Add(chunk) // nil unless the chunk is a whole message
 		}
+		if s.delays != nil && s.delays(m) {
+			s.delayed = append(s.delayed, send)
+			return
+		}
 		s.sent[fmt.Sprintf("%T", m)] += len(send.Data)
 		_ = link.Write(send.Data) // the phone may have gone
 	}
 	if ok && send.Close {
 		link.Close()
 	}
+}
+
+// delay holds back some of the server's messages, and passes on those that it had held back.
+func (s *testSite) delay(which func(wire.Message) bool) {
+	s.do(func(*server.Server) {
+		waiting := s.delayed
+		s.delays, s.delayed = which, nil
+		for _, send := range waiting {
+			s.pass(send)
+		}
+	})
 }
 
 func (s *testSite) forgetSent() { s.do(func(*server.Server) { clear(s.sent) }) }

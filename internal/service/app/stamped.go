@@ -1,6 +1,7 @@
 package app
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -25,6 +26,8 @@ type stampedQuery struct {
 	asked    time.Time
 	answered time.Time // zero until the answer has come
 	stamped  stretch.Ranges
+	// unstamped is the posts that were seen at the last round. On an ordinary day there are always some, and never the same.
+	unstamped stretch.Ranges
 }
 
 // settlePosts drops a post once its chart is complete by a list that was made after the post was stamped. It also drops
@@ -50,16 +53,20 @@ func (a *App) settlePosts(engine phone.Status) {
 }
 
 func (a *App) askStamped(self event.PhoneID) {
-	charts := a.files().Posted() // in no fixed order, so that each gets its turn
+	// They are in no fixed order, so that each gets its turn. A chart that is behind may yet be sent its posts' stamps.
+	charts := slices.DeleteFunc(a.files().Posted(), a.files().Behind)
+	earlier, ask := a.stampedQuery.unstamped, len(charts) > chartsAtOnce
 	a.stampedQuery = stampedQuery{charts: charts[:min(len(charts), chartsAtOnce)], asked: time.Now()}
 	var ids []stretch.Range
 	for _, chart := range a.stampedQuery.charts {
 		for _, id := range a.files().Unstamped(chart, self) {
 			ids = append(ids, stretch.Only(id))
+			ask = ask || earlier.Has(id) || a.shutOut(id)
 		}
 	}
-	if len(ids) > 0 {
-		question := &wire.AskStamped{IDs: stretch.RangesOf(ids[:min(len(ids), wire.MaxAskedStamped)]...)}
+	a.stampedQuery.unstamped = stretch.RangesOf(ids[:min(len(ids), wire.MaxAskedStamped)]...)
+	if ask && len(ids) > 0 {
+		question := &wire.AskStamped{IDs: a.stampedQuery.unstamped}
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(question) })
 	}
 }
@@ -83,4 +90,23 @@ func (a *App) dropSettled(self event.PhoneID) {
 			a.saving.unsaved = true
 		}
 	}
+}
+
+// untoldPositions gives those of the open chart's news that staff have not been shown, with any that came as posts and
+// have been stamped since.
+func (a *App) untoldPositions() event.Spans {
+	untold := slices.Clone(a.open.untold)
+	if len(a.open.untoldPosts) == 0 {
+		return event.SpansOf(untold...)
+	}
+	for _, chart := range a.open.entities {
+		for _, label := range append([]event.Entity{chart}, a.files().Kin(chart)...) {
+			for _, e := range a.files().History(label) {
+				if e.Position.Seq != 0 && slices.Contains(a.open.untoldPosts, e.ID) {
+					untold = append(untold, e.Position.Span())
+				}
+			}
+		}
+	}
+	return event.SpansOf(untold...)
 }

@@ -77,7 +77,9 @@ func (a *App) status() Status {
 	s.Clock = a.clock(engine)
 	s.Wording = wording.Settings(a.setting).Size()
 	s.Zone = a.setting(roster.SettingZone)
-	a.board.eachAlert(func(event.Entity, record.Alert) { s.Inbox++ })
+	if !a.hooks.NoInbox {
+		a.board.eachAlert(func(event.Entity, record.Alert) { s.Inbox++ })
+	}
 	s.Inbox += len(a.ownWrites.lost)
 	if engine.SetAside > 0 {
 		s.Inbox += len(a.refusals())
@@ -94,11 +96,19 @@ func (a *App) notice(engine phone.Status) {
 		a.pace.term = engine.Term
 		a.pace.heard = time.Time{}
 		a.pace.synced = time.Time{}
-		a.listed = listed{newest: a.listed.newest}
+		a.listed = listed{newest: a.listed.newest, ordinary: a.listed.ordinary}
 		a.version++
 	}
 	if engine.Copied != a.pace.copied { // the engine gives no notice of a stamped write that is copied
 		a.pace.copied = engine.Copied
+		a.version++
+	}
+	if shared := a.shared(engine).Len(); shared != a.pace.shared { // nor of one that some phone has taken
+		a.pace.shared = shared
+		a.version++
+	}
+	if engine.Elsewhere != a.pace.elsewhere { // nor of a picture that a mirror keeps
+		a.pace.elsewhere = engine.Elsewhere
 		a.version++
 	}
 	if engine.AsOf != a.pace.asOf {
@@ -106,10 +116,23 @@ func (a *App) notice(engine phone.Status) {
 		a.pace.heard = time.Now()
 		a.version++
 	}
+	if !a.engineSaysRebuilding(engine) {
+		a.pace.rebuildSeen = time.Time{}
+	} else if a.pace.rebuildSeen.IsZero() {
+		a.pace.rebuildSeen = time.Now()
+	}
 }
 
-// rebuilding goes by the last sync or, where syncs are held back, by the last ping.
+// rebuilding goes by the engine, unless a later list says otherwise. A busy link is seldom pinged.
 func (a *App) rebuilding(engine phone.Status) bool {
+	newest, seen := a.listed.newest, a.pace.rebuildSeen
+	over := a.listed.fresh() && newest.standing != rebuilding && !seen.IsZero() && newest.asked.After(seen)
+	unpinged := a.listed.fresh() && newest.standing == rebuilding && !a.pace.current()
+	return a.engineSaysRebuilding(engine) && !over || unpinged
+}
+
+// engineSaysRebuilding goes by the last sync or, where syncs are held back, by the last ping.
+func (a *App) engineSaysRebuilding(engine phone.Status) bool {
 	if a.pace.current() {
 		return engine.Standing == rebuilding
 	}

@@ -97,7 +97,7 @@ func TestPhotosLeaveRoomForAChartWithUnsentWrites(t *testing.T) {
 		if chart := a.chartOf("P-8"); !slices.Contains(kindsOf(chart), record.KindAllergy) {
 			t.Errorf("the chart has %q", kindsOf(chart))
 		}
-		if image := ask[Image](a, "picture", `{"key":"0"}`); image.JPEG == "" || strings.Contains(english.Of(image.Lacks), "not on this phone") {
+		if image := a.show("0"); len(image.file) == 0 || strings.Contains(english.Of(image.Lacks), "not on this phone") {
 			t.Errorf("of its own unsent photo it says %q", english.Of(image.Lacks))
 		}
 		if got := bytesIn(a.cache); got > 100_000 {

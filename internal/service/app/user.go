@@ -1,6 +1,7 @@
 package app
 
 import (
+	"errors"
 	"slices"
 
 	"lifeboat/internal/clinic/words"
@@ -45,11 +46,18 @@ func (a *App) findCarer(typed string) string {
 
 type credentials struct{ Name, PIN string }
 
-// signIn reports whether the PIN was that carer's.
-func (a *App) signIn(in credentials) (right bool) {
-	a.host.Do(func(p *phone.Phone, now clock.Now) { right = p.SignIn(now, in.Name, in.PIN) == nil })
+// signIn says whether the PIN was "right" or "wrong" for that carer, or is "unchecked" because the phone cannot tell yet.
+func (a *App) signIn(in credentials) string {
+	var err error
+	a.host.Do(func(p *phone.Phone, now clock.Now) { err = p.SignIn(now, in.Name, in.PIN) })
 	a.version++
-	return right
+	switch {
+	case err == nil:
+		return "right"
+	case errors.Is(err, phone.ErrPINUnchecked):
+		return "unchecked"
+	}
+	return "wrong"
 }
 
 func (a *App) useWithoutPIN(name string) struct{} {

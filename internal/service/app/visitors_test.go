@@ -1,13 +1,11 @@
 package app
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
-	"lifeboat/internal/core/live"
 )
 
 // A visitedWard also has chen, of another ward.
@@ -55,132 +53,48 @@ func (w *visitedWard) wantDoubt(doubted bool) {
 	}
 }
 
-func TestAVisitIsNotForgotten(t *testing.T) {
-	opens := func(n int) func(*visitedWard) {
-		return func(w *visitedWard) {
-			for i := range n {
-				w.chen.chartOf(fmt.Sprint("Q-", i))
-			}
-		}
-	}
-	for name, then := range map[string]func(*visitedWard){
-		"four more charts": opens(4),
-		"300 more charts":  opens(300),
-		"a restart":        func(w *visitedWard) { w.chens = w.fitWiFi(&w.chen) },
-	} {
-		for _, server := range []string{"stays", "is lost first", "is lost last"} {
-			withVisitor(t, name+"; the server "+server, func(w *visitedWard) {
-				if server == "is lost first" {
-					w.beginOutage()
-				}
-				w.visit()
-				then(w)
-				w.workAll(20 * time.Second)
-				w.bea.wantDue(drugs.DueYes)
-				if w.giveOutOfReach(); server == "is lost last" {
-					w.stop()
-				}
-				w.wantDoubt(true)
-			})
-		}
-	}
-}
-
-func TestAVisitOutlivesTheServerThatHeardOfIt(t *testing.T) {
-	withVisitor(t, "only one phone was told, and all restart", func(w *visitedWard) {
-		w.bea.Close()
-		w.hub.Close()
+// A phone of another ward matters to a patient once it has written on their chart, and not for having opened it.
+func TestAVisitorWhoOnlyLookedLeavesNoDoubt(t *testing.T) {
+	withVisitor(t, "it vanishes in use", func(w *visitedWard) {
 		w.visit()
-		w.giveOutOfReach()
-		w.stop()
-		w.restartHub(w.hub)
-		w.reopen(&w.amal)
-		w.reopen(&w.bea)
-		w.wantDoubt(true)
-		w.bea.wantDue(drugs.DueUnknown, "chen")
-	})
-	withVisitor(t, "its replacement dies at once", func(w *visitedWard) {
-		w.visit()
-		w.giveOutOfReach()
-		w.replace()
-		time.Sleep(10 * time.Second)
-		w.stop()
-		w.wantDoubt(true)
-	})
-}
-
-func TestAVisitInAnOutageOutlivesARestartOfTheHub(t *testing.T) {
-	withVisitor(t, "the app was closed", func(w *visitedWard) {
-		w.beginOutage()
-		w.bea.Close()
-		w.visit()
-		w.giveOutOfReach()
-		w.restartHub(w.hub)
-		w.reopen(&w.bea)
-		w.work(time.Minute)
-		w.wantDoubt(true)
-		w.bea.wantDue(drugs.DueUnknown, "chen")
-	})
-}
-
-func TestAVisitorWhoOnlyLookedLeavesNoLastingDoubt(t *testing.T) {
-	withVisitor(t, "put away before the outage", func(w *visitedWard) {
-		w.visit()
-		w.chen.use(2*time.Second, inPocket)
 		w.chens.setReach(false)
+		w.wantDoubt(false)
 		w.stop()
 		w.wantDoubt(false)
 	})
-	withVisitor(t, "shut in the outage", func(w *visitedWard) {
+	withVisitor(t, "it restarts often between two outages", func(w *visitedWard) {
+		w.beginOutage()
 		w.visit()
+		w.start()
+		w.workAll(time.Minute)
+		for range 4 {
+			w.reopen(&w.chen)
+			w.workAll(3 * time.Second)
+		}
 		w.beginOutage()
 		w.chen.Close()
 		w.wantDoubt(false)
 	})
-	withVisitor(t, "put away in the outage", func(w *visitedWard) {
-		w.visit()
-		w.beginOutage()
-		w.chen.use(time.Second, inPocket)
-		w.chens.setReach(false)
-		w.wantDoubt(true) // she may be on her way to the bed
-		time.Sleep(15 * time.Minute)
-		w.wantDoubt(false)
-	})
-	for _, when := range []string{"with the server", "in the outage"} {
-		withVisitor(t, "vanished in use, "+when, func(w *visitedWard) {
-			if w.visit(); when == "in the outage" {
-				w.beginOutage()
-			}
-			w.chens.setReach(false)
-			w.stop()
-			w.chen.Close()
-			w.amal.Close() // which makes the wait quicker
-			w.hub.Close()
-			time.Sleep(270 * time.Minute)
-			w.restartHub(w.hub)
-			w.reopen(&w.amal)
-			w.work(time.Minute)
-			w.wantDoubt(true)
-			w.bea.write("P-1", "drug_dose", morphineDose)
-			w.work(time.Minute)
-			w.bea.wantDue(drugs.DueYes)
-		})
-	}
 }
 
-func TestAHubPassesOnAVisitAtOnce(t *testing.T) {
-	withVisitor(t, "and its end", func(w *visitedWard) {
-		known := func() (n int) {
-			w.bea.view(func(v *live.View) { n = len(v.Visitors()) })
-			return n
-		}
-		w.beginOutage()
-		if w.visit(); known() != 1 {
-			w.t.Error("the ward has not heard of the visit")
-		}
-		w.workAll(time.Minute)
-		if w.chen.Close(); known() != 0 {
-			w.t.Error("the ward has not heard of its end")
-		}
-	})
+func TestAVisitorWhoHasWrittenOnTheChartMustBeHeard(t *testing.T) {
+	for _, server := range []string{"stays", "is lost first", "is lost last", "is replaced"} {
+		withVisitor(t, "the server "+server, func(w *visitedWard) {
+			if server == "is lost first" {
+				w.beginOutage()
+			}
+			w.chen.write("P-1", "triage", `"body":{"category":"red"}`)
+			w.workAll(20 * time.Second)
+			w.bea.wantDue(drugs.DueYes)
+			w.giveOutOfReach()
+			switch server {
+			case "is lost last":
+				w.stop()
+			case "is replaced":
+				w.replace()
+			}
+			w.wantDoubt(true)
+			w.bea.wantDue(drugs.DueUnknown, "chen")
+		})
+	}
 }

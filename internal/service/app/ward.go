@@ -2,20 +2,8 @@ package app
 
 import (
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
-
-// A WardCheck says whether any phone belongs to a ward that was typed, and which wards have one.
-type WardCheck struct {
-	Staffed bool     `json:"staffed"`
-	Wards   []string `json:"wards"`
-}
-
-func (a *App) checkWard(ward string) WardCheck {
-	wards := append([]string{}, a.wards()...)
-	return WardCheck{Staffed: stays.Among(wards)(ward), Wards: wards}
-}
 
 // nameWard has a patient's record say which ward the phone serves, once that has changed. A patient whom nobody has
 // placed is where their care was recorded, and the roster does not say when a phone changed wards.

@@ -21,6 +21,8 @@ const (
 	stint = 20 * time.Millisecond
 	// smallItem is the most entries in an item that is quick enough to read at any time.
 	smallItem = 256
+	// An item of more than longItem entries would keep a tap waiting for over half a second.
+	longItem = 4096
 )
 
 // pace is when the recurring jobs were last done, and what is left to do.
@@ -30,12 +32,17 @@ type pace struct {
 	filed  bool          // the engine's runs have been looked at since this start
 	lacks  phrase.Phrase // as the screens were last told
 	copied int           // writes of the outbox, likewise
+	shared int           // and those that are on too few other phones
+	// elsewhere is the pictures of the outbox that a mirror keeps, likewise.
+	elsewhere int
 	// subscribed is the app's version when the engine was last told which topics the screens rest on.
 	subscribed int
 
 	term  event.Term
 	asOf  int64
 	heard time.Time // when a sync last ended, in this term
+	// rebuildSeen is when the engine began to say that the server is rebuilding, or zero if it does not.
+	rebuildSeen time.Time
 }
 
 // current reports whether syncs are coming.
@@ -45,6 +52,10 @@ func (p *pace) current() bool { return time.Since(p.heard) < 3*syncEvery }
 type Occasion struct {
 	Visible bool          `json:"visible"`
 	Focus   *event.Entity `json:"focus"` // a form is open on this chart
+	// Attended says that somebody has touched the screen in the last few seconds.
+	Attended bool `json:"attended"`
+	// BatteryLow is set if the battery is low and not charging. It is absent unless a browser has said.
+	BatteryLow *bool `json:"battery_low"`
 }
 
 // Work does a moment's worth of syncing, filing and folding. The screens call it over and over, and rest between
@@ -55,10 +66,10 @@ func (a *App) Work(on Occasion) (Status, error) {
 	}
 	a.working.Lock()
 	defer a.working.Unlock()
+	a.followStorage()
 	a.mu.Lock()
 	status, save, err := a.work(on)
-	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || a.visits.unsynced || save
-	a.visits.unsynced = false
+	save = a.chartCache != nil && a.chartCache.TakeUnsynced() || save
 	cache := a.cache
 	a.mu.Unlock()
 	if save {
@@ -74,7 +85,9 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	until := time.Now().Add(stint)
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
 		p.SetShown(on.Visible)
-		p.SetOpened(a.visits.opened())
+		if on.BatteryLow != nil {
+			p.SetBatteryLow(*on.BatteryLow)
+		}
 	})
 	engine := a.host.Status()
 	if engine.Self.Revoked {
@@ -100,6 +113,7 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 	a.keepInTouch(on, engine)
 	a.keepSubscribed(engine)
 	a.file(until, isSmall)
+	a.followNews(engine)
 	if on.Focus != nil {
 		a.fetch(a.open.entities)
 		unread := a.fileFor(until, a.open.entities)
@@ -108,11 +122,8 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		status.News = a.news(*on.Focus)
 		return status, false, nil
 	}
-	// A page takes long to read, and the server's charts put the board right sooner.
-	waiting := a.behind.fetching || serving(engine) && a.listed.adopted.IsZero() && since(a.listed.asked) < syncEvery
-	if !waiting && len(a.board.stale) == 0 && a.saving.step == nil {
-		a.file(until, func(runstore.Item) bool { return true })
-	}
+	// The next turn comes at once if a fold or a save is in the way.
+	unread := len(a.board.stale) > 0 || a.saving.step != nil || a.file(until, a.pagesToRead(on, engine))
 	a.fold(until)
 	a.foldOtherWards(until)
 	a.keepSubscribed(engine)
@@ -126,8 +137,20 @@ func (a *App) work(on Occasion) (status Status, save bool, err error) {
 		a.version++
 	}
 	status = a.status()
-	status.Busy = a.pace.unread > 0 && !waiting || len(a.board.stale) > 0 || a.saving.step != nil || a.others.busy()
+	status.Busy = unread || len(a.board.stale) > 0 || a.saving.step != nil || a.others.busy()
 	return status, save, nil
+}
+
+// pagesToRead picks the large items to read now. A page takes a cheap phone seconds, in which it answers no tap. So they
+// all wait while the server is putting the board right, which is quicker. Those that its list has accounted for give
+// only other wards' charts and old names, and also wait until nobody is at the screen.
+func (a *App) pagesToRead(on Occasion, engine phone.Status) func(runstore.Item) bool {
+	list, _ := a.files().List()
+	listed := serving(engine) && !a.listed.adopted.IsZero()
+	waiting := a.behind.fetching() || serving(engine) && !listed && since(a.listed.asked) < listHolds
+	return func(it runstore.Item) bool {
+		return !waiting && (!on.Attended || !listed || it.Span.Len() <= longItem || !list.Header.Held.Covers(it.Span))
+	}
 }
 
 // noticeWard follows the charts of another ward once the phone has been given to it.
@@ -155,7 +178,7 @@ func (a *App) noticeBasis() {
 	a.board.scores = scores
 	basis := event.Digest(pack.Encode([]any{
 		a.board.Ward, a.wards(), a.void, a.writtenOff(), a.zone().String(), a.setting(roster.SettingDrugClasses), a.setting(roster.SettingDrugs), authors, unheard,
-		scores, boardEdition,
+		scores, boardEdition, a.blindSpells(),
 	}))
 	if basis == a.board.Basis {
 		return
@@ -165,7 +188,7 @@ func (a *App) noticeBasis() {
 		a.board.stale[entity] = true
 	}
 	a.files().Reconsider()
-	a.behind.folding = true
+	a.behind.folding, a.behind.sweeping = true, true
 	a.saving.unsaved = true
 }
 
@@ -176,11 +199,18 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 	if on.Visible {
 		period = syncEvery
 	}
+	if on.Visible && serving(engine) {
+		a.askAfterDoubts()
+	}
 	if time.Since(a.pace.synced) < period {
 		return
 	}
 	a.pace.synced = time.Now()
-	if serving(engine) {
+	switch {
+	case !serving(engine):
+	case a.listed.early != nil && a.listed.fresh():
+		a.askForList(max(period, earlyListEvery) - period/4)
+	default:
 		a.askForList(period * 3 / 4)
 	}
 	if on.Visible {
@@ -231,7 +261,7 @@ func (a *App) file(until time.Time, wanted func(runstore.Item) bool) (unread boo
 }
 
 func (a *App) fileItem(p *phone.Phone, it runstore.Item, ours func(*event.Entry, int) bool) {
-	entries, err := p.Read(it)
+	entries, err := a.readItem(p, it)
 	if errors.Is(err, phone.ErrEncrypted) {
 		a.encrypted[it] = true
 		return
@@ -251,12 +281,16 @@ func (a *App) fold(until time.Time) {
 	ward := a.host.Status().Self.Ward
 	a.board.ripen()
 	a.board.recheck()
-	for entity := range a.board.stale {
+	for _, entity := range unitsFirst(a.board.stale) {
+		if !a.board.stale[entity] { // it was folded with another
+			continue
+		}
 		a.board.refold(site, entity, ward, a.files())
 		if a.board.follows(entity, a.files()) {
 			a.noticeOvertaken(a.board.chainsOf(entity))
 		}
 		a.dropIfFinished(entity)
+		a.noteForRecount(entity)
 		a.saving.unsaved = true
 		a.behind.counted = false
 		a.version++

@@ -32,7 +32,7 @@ func (a *App) Write(line json.RawMessage) (event.ID, error) {
 }
 
 // record has write give the engine some events, with the app to itself. Once they are on the disk it files them, and gives the last one's id.
-func (a *App) record(write func() ([]event.Event, error)) (last event.ID, _ error) {
+func (a *App) record(write func() ([]event.Event, error)) (event.ID, error) {
 	host, written, err := a.submit(write)
 	if err != nil {
 		return event.ID{}, err
@@ -42,21 +42,26 @@ func (a *App) record(write func() ([]event.Event, error)) (last event.ID, _ erro
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.fileWritten(written), nil
+}
+
+// fileWritten puts the phone's own new events on their charts, and gives the last one's id.
+func (a *App) fileWritten(written []event.Event) (last event.ID) {
 	for _, e := range written {
 		if last = e.ID; e.Entities != nil {
 			a.saving.abandon() // it began without knowing that these charts are needed
-			a.files().FileWrite(e, now())
+			a.files().FileWrite(a.pictures.forCache(e), now())
 			a.saving.unsaved = true
 		}
 	}
 	a.pace.synced = time.Time{} // at once, but behind the answer
 	a.version++
-	return last, nil
+	return last
 }
 
 // basis is what the author of a write could have read of its charts.
 func (a *App) basis(w event.Write) event.Basis {
-	untold := event.SpansOf(a.open.untold...)
+	untold := a.untoldPositions()
 	self := a.host.Status().Self.Phone
 	site := a.site()
 	read := site.Read

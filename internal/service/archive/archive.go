@@ -55,6 +55,8 @@ type chartLine struct {
 	Chart       event.Entity `json:"chart"`
 	Count       int          `json:"count"`
 	Fingerprint event.Hash   `json:"fingerprint"`
+	// Bare counts the pictures among them that lack their bodies. No fingerprint shows that.
+	Bare int `json:"pictures_missing,omitempty"`
 }
 
 // ending is the last line.
@@ -69,7 +71,7 @@ type charts map[event.Entity]*chartSum
 
 type chartSum struct {
 	event.Fingerprint
-	count int
+	count, bare int
 }
 
 func (c charts) add(e *event.Entry) {
@@ -79,6 +81,9 @@ func (c charts) add(e *event.Entry) {
 		}
 		c[entity].Add(e)
 		c[entity].count++
+		if e.Bare() {
+			c[entity].bare++
+		}
 	}
 }
 
@@ -112,7 +117,7 @@ func Write(w io.Writer, src Source, standing string) error {
 		return err
 	}
 	for _, entity := range sums.entities() {
-		if err := signedLines.Encode(chartLine{Chart: entity, Count: sums[entity].count, Fingerprint: sums[entity].Sum()}); err != nil {
+		if err := signedLines.Encode(chartLine{Chart: entity, Count: sums[entity].count, Fingerprint: sums[entity].Sum(), Bare: sums[entity].bare}); err != nil {
 			return err
 		}
 	}

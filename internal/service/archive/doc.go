@@ -13,6 +13,7 @@
 //   - Each known entry by position, second stamps included:
 //     `{"position":…,"stamped":…,"essential":…,"id":…,"after":…,"time":…,"kind":…,"entities":[{"type":…,"key":…,"count":…}],"seen_all":…,"seen_essential":…,"fields":…,"body":…}`.
 //   - Each entity: `{"chart":{"type":…,"key":…},"count":…,"fingerprint":…}`: its number of entries, and its chart fingerprint.
+//     If some are pictures that lack their bodies, `pictures_missing` counts those.
 //   - The last line: `{"server":…,"certificate":…,"signature":…}`. The signature is of `lifeboat 1 archive\n` and the SHA-256
 //     of the first line and the charts' lines, each with its line feed.
 //
@@ -25,7 +26,7 @@
 //
 //  1. Check the checkpoint's certificate and signature, and the archive's, under the checkpoint's `site`.
 //  2. Check that the positions rise, and that each entity's count and fingerprint are as listed. That names a chart that has
-//     been changed.
+//     been changed. A body with tag 5 is in no fingerprint: check it against that tag, and those that are missing against the count.
 //  3. Work out the fingerprint of the entries that the checkpoint covers. That is the proof: a stolen server can sign any
 //     archive, but cannot make it fit an earlier checkpoint.
 package archive

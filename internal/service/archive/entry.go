@@ -85,7 +85,7 @@ func parseEntry(line []byte) (*event.Entry, error) {
 	if string(body) != "null" {
 		e.Body = body
 	}
-	if len(e.Entities) == 0 || !e.Fields.Valid() || !bytes.Equal(appendEntry(nil, e), line) {
+	if len(e.Entities) == 0 || !e.Fields.Valid() || e.CheckBlob() != nil || !bytes.Equal(appendEntry(nil, e), line) {
 		return nil, errNotAnEntry
 	}
 	return e, nil

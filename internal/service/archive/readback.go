@@ -7,7 +7,7 @@ import (
 	"io"
 	"strings"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
@@ -35,6 +35,9 @@ func ReadBack(r io.Reader, history *ledger.View, site trust.Key, keyring restric
 	report, err := Verify(r, checkpoint.Checkpoint{Site: site, Covers: held, Fingerprint: fingerprint})
 	if err != nil {
 		return nil, err
+	}
+	if report.MissingPictures > 0 {
+		report.Faults = append(report.Faults, fmt.Sprintf("it lacks %d pictures", report.MissingPictures))
 	}
 	if !report.Matches() {
 		const mostTold = 3

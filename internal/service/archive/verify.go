@@ -26,6 +26,8 @@ type Report struct {
 	Entries int      // in the archive
 	Later   int      // those of them that the checkpoint does not cover
 	Faults  []string // the first few
+	// MissingPictures counts the covered pictures whose bodies the server lacked when it wrote the archive.
+	MissingPictures int
 
 	keyring restricted.Keyring
 }
@@ -117,7 +119,9 @@ func (k *checker) add(e *event.Entry) {
 		k.Later++
 		return
 	}
-	if e.Body == nil {
+	if e.Bare() {
+		k.MissingPictures++
+	} else if e.Body == nil {
 		k.fault("%s lacks the body of %s", event.NameEntities(e.Entities), e.Position)
 	}
 	k.covered.Add(e)
@@ -145,10 +149,13 @@ func (k *checker) checkCharts() {
 	for _, entity := range k.charts.entities() {
 		got := k.charts[entity]
 		want := k.listed[entity]
-		if got.count != want.Count {
+		switch {
+		case got.count != want.Count:
 			k.fault("%s has %d entries, and should have %d", event.NameEntities([]event.Entity{entity}), got.count, want.Count)
-		} else if got.Sum() != want.Fingerprint {
+		case got.Sum() != want.Fingerprint:
 			k.fault("%s has an entry that has been changed or moved", event.NameEntities([]event.Entity{entity}))
+		case got.bare != want.Bare:
+			k.fault("%s lacks %d pictures, and was written lacking %d", event.NameEntities([]event.Entity{entity}), got.bare, want.Bare)
 		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/auditing"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -14,31 +15,31 @@ import (
 // cut the newest pages are decoded again, and that must not cost every summary.
 var errDecoding = errors.New("the server is still decoding its history")
 
-// noteChanges makes due every chart whose items may be out of date. It moves the follower's mark only if it succeeds.
-func (f *follower) noteChanges(now *moment) error {
-	changes := now.Since(f.Mark)
-	basis := f.index.Release + " " + now.zoneRules
+// noteChanges makes due every chart whose items may be out of date, and gives those whose own entries have changed. It moves
+// the follower's mark only if it succeeds.
+func (f *follower) noteChanges(now *moment) (changed []event.Entity, _ error) {
+	changes := now.history.Since(f.Mark)
+	basis := f.index.Release + " " + now.zoneRules + now.origin
 	if changes.Lost && now.decoding && f.Basis == basis {
-		return errDecoding
+		return nil, errDecoding
 	}
-	var wasListed map[string]bool
 	if changes.Lost || f.Basis != basis {
-		wasListed = f.listed()
 		f.forget()
 		f.Basis = basis
-		changes = now.Since(f.Mark)
+		changes = now.history.Since(f.Mark)
+		f.makeOwnDue(&f.Backlog, now.named())
 	}
 	lastChange := map[event.Entity]int{}
 	visits := 0
 	note := func(entity event.Entity) {
 		// A follower that has folded nothing depends on no chart of another type.
-		if record.TypeOf(entity) == f.entityType || len(f.Facts) > 0 {
+		if record.Folded(entity) || len(f.Facts) > 0 {
 			visits++
 			lastChange[entity] = visits
 		}
 	}
 	if err := changes.Charts(note); err != nil {
-		return err
+		return nil, err
 	}
 	var lent []event.Entity
 	if now.lender != f.Lender {
@@ -47,7 +48,7 @@ func (f *follower) noteChanges(now *moment) error {
 	for _, entity := range lent {
 		note(entity)
 	}
-	changed := slices.SortedFunc(maps.Keys(lastChange), func(a, b event.Entity) int { return cmp.Compare(lastChange[a], lastChange[b]) })
+	changed = slices.SortedFunc(maps.Keys(lastChange), func(a, b event.Entity) int { return cmp.Compare(lastChange[a], lastChange[b]) })
 
 	answers := map[fact]string{}
 	for question, was := range f.Facts {
@@ -55,39 +56,23 @@ func (f *follower) noteChanges(now *moment) error {
 			answers[question] = is
 		}
 	}
+	if len(changed) > f.index.Pace.ShortBacklog || slices.ContainsFunc(slices.Collect(maps.Keys(answers)), fact.lasting) {
+		f.current = nil // many old charts may be about to fall due, which would all count as current
+	}
 	if err := f.noteDependants(changed, answers); err != nil {
-		return err
+		return nil, err
 	}
-	// The backlog is folded from its end: first the charts that are known to have been in use, then those written on last.
-	f.makeOwnDue(&f.Backlog, changed)
-	if len(wasListed) > 0 {
-		f.makeOwnDue(&f.Backlog, slices.DeleteFunc(changed, func(entity event.Entity) bool { return !wasListed[bandOf(entity)] }))
-	}
+	f.makeOwnDue(&f.Backlog, changed) // which is folded from its end, where the charts are that were written on last
 	f.makeOwnDue(&f.Urgent, lent)
 	maps.Copy(f.Facts, answers)
 	f.Mark, f.Lent, f.Lender = changes.Mark, now.lent, now.lender
 	f.dirty = f.dirty || len(changed)+len(answers) > 0
-	return nil
-}
-
-// listed gives the bands of the patients who are stored as in care, or of the blood in stock. It reads only keys, since
-// the rows may be another release's. It decides no more than an order of work, so damage only shortens it.
-func (f *follower) listed() map[string]bool {
-	stored := f.stored.Snapshot()
-	defer stored.Close()
-	bands := map[string]bool{}
-	for prefix, rankBytes := range map[string]int{boardPrefix: 1, stockPrefix: 0} {
-		_ = stored.Scan(prefix, func(key string, _ []byte) error {
-			bands[bandOf(event.Entity{Type: f.entityType, Key: key[len(prefix)+rankBytes:]})] = true
-			return nil
-		})
-	}
-	return bands
+	return changed, nil
 }
 
 func (f *follower) makeOwnDue(queue *[]event.Entity, entities []event.Entity) {
 	for _, entity := range entities {
-		if record.TypeOf(entity) == f.entityType {
+		if record.Folded(entity) {
 			f.makeDue(queue, entity)
 		}
 	}
@@ -120,7 +105,7 @@ func (f *follower) noteDependants(changed []event.Entity, answers map[fact]strin
 	return scan(stored, familyPrefix, func(_ string, one *family) error {
 		if slices.ContainsFunc(one.Facts, answered) {
 			queue := &f.Backlog
-			if f.bedside && len(one.Keys) > 0 {
+			if slices.ContainsFunc(one.Keys, func(key string) bool { return strings.HasPrefix(key, inUsePrefix) }) {
 				queue = &f.Urgent
 			}
 			f.makeDue(queue, one.Chains[0])

@@ -16,7 +16,7 @@ type fact string
 const (
 	factAuthor  = 'a' // a phone's name, and which of its events came after its revocation
 	factPhone   = 'p' // its ward, whether it was copied, and which of its events are held back
-	factUnheard = 'u' // the terms that a term's server had not heard of
+	factUnheard = 'u' // what a term's server had not heard of
 	factStaffed = 's' // whether a ward has a phone
 	factCare    = 'c' // the tables of drugs, and what may be missing from the site
 )
@@ -56,7 +56,7 @@ func (q questions) notedIn(site clinic.Site) clinic.Site {
 		q[factAbout(factAuthor, uint64(id.Phone))] = true
 		return site.Author(id)
 	}
-	noting.Unheard = func(term event.Term) []event.Term {
+	noting.Unheard = func(term event.Term) []event.Unheard {
 		q[factAbout(factUnheard, uint64(term))] = true
 		return site.Unheard(term)
 	}

@@ -41,30 +41,39 @@ type watch struct {
 
 // A folded is a family that has just been folded, and all that the fold asked for.
 type folded struct {
-	items  items
-	chains []event.Entity
-	asked  questions
-	read   map[event.Entity]bool
-	fault  error // the fold's panic
+	items   items
+	chains  []event.Entity
+	asked   questions
+	read    map[event.Entity]bool
+	fault   error  // the fold's panic
+	bedside bool   // a patient is in care
+	wants   []want // of an early fold
 }
 
-func (p projection) foldFamily(site clinic.Site, read event.ChartReader, entity event.Entity) (made folded, err error) {
+func (f *follower) foldFamily(now *moment, entity event.Entity) (made folded, err error) {
 	made = folded{asked: questions{}, read: map[event.Entity]bool{}}
-	noting := func(chain event.Entity, thin event.Thinner) ([]event.Entry, error) {
+	from := now.sourcesFor(entity)
+	noting := sources{plain: made.asked.notedIn(from.plain), omitted: from.omitted}
+	noting.bedside = func() clinic.Site {
+		made.bedside = true
+		return made.asked.notedIn(from.bedside())
+	}
+	noting.read = func(chain event.Entity, thin event.Thinner) ([]event.Entry, error) {
 		made.read[chain] = true
-		return made.asked.readNotingPhones(read, chain, thin)
+		return made.asked.readNotingPhones(from.read, chain, thin)
 	}
 	err = contain.Call(func() (err error) {
-		made.items, made.chains, err = p.fold(made.asked.notedIn(site), noting, entity)
+		made.items, made.chains, err = f.fold(noting, entity)
 		return err
 	})
 	if errors.Is(err, contain.ErrPanic) {
 		made.fault = err
-		made.items, err = p.unfoldedItems(entity)
+		made.items, err = unfoldedItems(entity)
 	}
 	if !slices.Contains(made.chains, entity) {
 		made.chains = append(slices.Clip(made.chains), entity)
 	}
+	made.wants = now.wants(made)
 	return made, err
 }
 
@@ -95,7 +104,7 @@ func (f *follower) replace(made folded, now *moment) (parted []event.Entity, _ e
 		}
 	}
 	for chain := range made.read {
-		if f.bedside || !bands[bandOf(chain)] {
+		if made.bedside || !bands[bandOf(chain)] {
 			watching.Bands = append(watching.Bands, bandOf(chain))
 		}
 	}
@@ -117,6 +126,12 @@ func (f *follower) replace(made folded, now *moment) (parted []event.Entity, _ e
 		if f.due[chain] {
 			delete(f.due, chain)
 			f.Folded++
+		}
+		if f.current != nil {
+			delete(f.current.due, chain)
+		}
+		if delete(f.gathering, chain); len(made.wants) > 0 {
+			f.gathering[chain] = slices.Clone(made.wants)
 		}
 	}
 	f.dirty = true

@@ -8,8 +8,11 @@
 //  1. Summaries are a cache. Any that are damaged, or of another build, time zone or history, are made again.
 //  2. At every save, a chart's items are what a fresh fold would give at the saved mark and facts, or the chart is saved as due.
 //  3. A fold can depend only on what it asks for: charts, and facts about the site. Each is noted with its result.
-//  4. An answer that is given while charts are due says so.
-//  5. Once the first fold is done, memory and the time to start follow the charts in use, and not the history.
+//  4. An answer that is given while charts are due says so. The board, the stock and today's report wait only for the
+//     current ones (current.go), which in a rebuild are folded before the old pages are back (early.go).
+//  5. An answer is as of a look at the server that began after its reader asked, unless the reader takes a partial one.
+//     So readers who wait together share a fold.
+//  6. Once the first fold is done, memory and the time to start follow the charts in use, and not the history.
 package cases
 
 import (
@@ -40,7 +43,7 @@ type Index struct {
 	files   func() store.FileCache
 	log     *slog.Logger
 
-	board, blood, patients *follower
+	all, early *follower
 }
 
 // NewIndex returns an index of a server's charts. It calls files once, after the server has first answered.
@@ -49,20 +52,20 @@ func NewIndex(backend Backend, files func() store.FileCache, log *slog.Logger) *
 		backend: backend, files: sync.OnceValue(files), log: log,
 		Release: thisRelease(), Pace: Pace{ChartsInAStep: 500, ShortBacklog: 2000, MostUnsaved: 4 << 20},
 	}
-	follow := func(p projection) *follower {
-		f := &follower{projection: p, index: x, turn: semaphore.NewWeighted(1)}
+	follow := func(early bool) *follower {
+		f := &follower{index: x, early: early, fold: foldChart, turn: semaphore.NewWeighted(1)}
 		f.publishProgress()
 		return f
 	}
-	x.board, x.blood, x.patients = follow(boardRows), follow(bloodRows), follow(patientSummaries)
+	x.all, x.early = follow(false), follow(true)
 	return x
 }
 
-// Progress is that of the charts that the daily report needs.
-func (x *Index) Progress() Progress { return *x.patients.progress.Load() }
+// Progress is that of the fold of every chart.
+func (x *Index) Progress() Progress { return *x.all.progress.Load() }
 
 // KeepUp folds and saves what has changed, every so often until ctx ends, so that no reader and no restart finds much to do.
-// It uses one thread, pauses for longer on a busy site, and does nothing while a rebuild is taking in history.
+// It also matches labels of blood. It uses one thread, pauses for longer on a busy site, and does nothing while a rebuild is taking in history.
 func (x *Index) KeepUp(ctx context.Context, every time.Duration) {
 	wasRebuilding, lastVersion := true, uint64(0)
 	const longestPause = 2 * time.Minute
@@ -78,6 +81,9 @@ func (x *Index) KeepUp(ctx context.Context, every time.Duration) {
 		if !rebuilding && !wasRebuilding || version == lastVersion {
 			start := time.Now()
 			x.CatchUp(ctx)
+			if err := errors.Join(x.MatchLabels(ctx), x.Suggest(ctx)); err != nil {
+				x.log.Debug("the labels of blood will be matched, and the charts in use named, at the next turn", "error", err)
+			}
 			pause = max(every, min(restFactor*time.Since(start), longestPause))
 		}
 		wasRebuilding, lastVersion = rebuilding, version
@@ -86,21 +92,18 @@ func (x *Index) KeepUp(ctx context.Context, every time.Duration) {
 
 // CatchUp folds what has changed, and saves it. It gives way to any reader.
 func (x *Index) CatchUp(ctx context.Context) {
-	for _, f := range []*follower{x.board, x.blood, x.patients} {
-		for f.stepUnasked(ctx) {
-		}
+	x.early.release(ctx)
+	for x.all.stepUnasked(ctx) {
 	}
 }
 
 // Save stores what readers have had folded, for an index that is not kept up.
 func (x *Index) Save() {
-	for _, f := range []*follower{x.board, x.blood, x.patients} {
-		if f.turn.TryAcquire(1) {
-			if f.dirty {
-				f.save()
-			}
-			f.turn.Release(1)
+	if f := x.all; f.turn.TryAcquire(1) {
+		if f.dirty {
+			f.save()
 		}
+		f.turn.Release(1)
 	}
 }
 
@@ -113,7 +116,7 @@ func (f *follower) stepUnasked(ctx context.Context) (more bool) {
 		return false
 	}
 	defer f.turn.Release(1)
-	err := f.step(ctx, 1, func() error {
+	err := f.step(ctx, patience{}, func(*moment) int { return 1 }, func() error {
 		if f.waiting.Load() > 0 {
 			return errReaderWaits
 		}

@@ -12,8 +12,8 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/charts"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/service/english"
@@ -24,11 +24,6 @@ const (
 	boardPrefix = "board/" // then a byte that is lower for the more urgent, and the patient's key
 	unitPrefix  = "unit/"  // then the unit's key
 	stockPrefix = "stock/" // the same, for only those in stock
-)
-
-var (
-	boardRows = projection{name: "board", entityType: record.PatientType, bedside: true, fold: foldBoard}
-	bloodRows = projection{name: "blood", entityType: record.UnitType, fold: foldBlood}
 )
 
 // AlertsOfAKind is the most that a patient's row lists. Weeks of alerts that nobody has acknowledged would otherwise
@@ -53,29 +48,37 @@ type List struct {
 	Standings charts.Standings
 	// Unread is how many charts have changed and are yet to be folded. Any of them may belong on the list.
 	Unread int
+	// OldUnread is how many others are, which were not in use when they were last read. The standing has an exception for them.
+	OldUnread int
+	// Early says that the list was made in a rebuild, from what care needs of the current charts.
+	Early bool
 	// RowsStale says that some of those charts may be on the list as they were before.
 	RowsStale bool
 	// Each visits the rows in order. It gives the same ones every time.
 	Each func(visit func(*Row) error) error
 }
 
-// Board calls use with the patients in a ward, or in any if it is empty, most urgent first. It waits for every chart to be
-// read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
+// Board calls use with the patients in a ward, or in any if it is empty, most urgent first. It waits for every current chart
+// to be read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
 func (x *Index) Board(ctx context.Context, ward string, deadline time.Time, use func(List) error) error {
 	inWard := func(row *Row, _ time.Time) bool {
 		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return own == everyWard || stays.SameWard(own, ward) })
 	}
-	return x.board.list(ctx, boardPrefix, inWard, deadline, use)
+	return x.readCurrent(ctx, listPatience(deadline, record.PatientType), listOf(boardPrefix, inWard, use))
 }
 
 // Blood is Board for the units of blood, or for only those that can be given, in order of key.
 func (x *Index) Blood(ctx context.Context, onlyInStock bool, deadline time.Time, use func(List) error) error {
-	return x.blood.list(ctx, bloodPrefix(onlyInStock), wantedBlood(onlyInStock), deadline, use)
+	read := x.all.read
+	if onlyInStock {
+		read = x.readCurrent
+	}
+	return read(ctx, listPatience(deadline, record.UnitType), listOf(bloodPrefix(onlyInStock), wantedBlood(onlyInStock), use))
 }
 
 // Donation is Blood for the units of one donation. It folds them afresh, so a recall never waits for other charts.
 func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, use func(List) error) error {
-	now, err := look(ctx, x.backend)
+	now, err := look(ctx, x.backend, false)
 	if err != nil {
 		return err
 	}
@@ -85,8 +88,8 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 	}
 	stored := items{}
 	for _, label := range labels {
-		site, read := now.siteFor(bloodRows)
-		rows, _, err := foldBlood(site, read, event.Entity{Type: record.UnitType, Key: label})
+		unit := event.Entity{Type: record.UnitType, Key: label}
+		rows, _, err := foldChart(now.sourcesFor(unit), unit)
 		if err != nil {
 			return err
 		}
@@ -123,10 +126,14 @@ func bloodPrefix(onlyInStock bool) string {
 	return unitPrefix
 }
 
-func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row, time.Time) bool, deadline time.Time, use func(List) error) error {
-	return f.read(ctx, patience{until: deadline, willDo: !deadline.IsZero()}, func(r *reading) error {
-		list := List{Standing: r.Standing(), Standings: r.standings, Unread: r.progress.Of - r.progress.Read}
-		list.RowsStale = list.Unread > 0 && !f.bedside // a bedside row is urgent once it is due
+func listPatience(deadline time.Time, entityType string) patience {
+	return patience{until: deadline, willDo: !deadline.IsZero(), entityType: entityType}
+}
+
+func listOf(prefix string, wanted func(*Row, time.Time) bool, use func(List) error) func(*reading) error {
+	return func(r *reading) error {
+		list := List{Standing: r.standing(), Standings: r.standings, Unread: r.unread, OldUnread: r.oldUnread, Early: r.care != nil}
+		list.RowsStale = list.Unread > 0 && prefix != boardPrefix // a patient's row is urgent once it is due
 		list.Each = func(visit func(*Row) error) error {
 			return scan(r.stored, prefix, func(_ string, row *Row) error {
 				if !wanted(row, r.Now) {
@@ -136,7 +143,7 @@ func (f *follower) list(ctx context.Context, prefix string, wanted func(*Row, ti
 			})
 		}
 		return use(list)
-	})
+	}
 }
 
 func encodeRow[State any](state *State, row Row) ([]byte, error) {
@@ -146,28 +153,20 @@ func encodeRow[State any](state *State, row Row) ([]byte, error) {
 	return pack.Encode(row), err
 }
 
-func foldBoard(site clinic.Site, read event.ChartReader, patient event.Entity) (items, []event.Entity, error) {
-	var bags []event.Entity
-	notingBags := func(chain event.Entity, thin event.Thinner) ([]event.Entry, error) {
-		if record.TypeOf(chain) == record.UnitType {
-			bags = append(bags, chain)
-		}
-		return read(chain, thin)
-	}
-	site, _ = site.Within(notingBags, clinic.Need{SkipLeft: true})
-	site.AlertsOfAKind = AlertsOfAKind
-	inCare, chains, err := site.Rows(patient.Key)
-	if err != nil {
-		return nil, nil, err
-	}
-	rows := items{}
+// addRows adds a family's rows of the board. It is given the units that their fold read.
+func (to items) addRows(inCare []clinic.Summary, chains, bags []event.Entity, omitted func(event.Entity) int) (err error) {
 	for _, sum := range inCare {
+		for _, chain := range chains {
+			if absent := omitted(chain); slices.Contains(sum.Keys, chain.Key) {
+				sum.Records, sum.Missing = sum.Records+absent, sum.Missing+absent
+			}
+		}
 		rank := string(rune('9' - sum.Urgency()))
-		if rows[boardPrefix+rank+sum.Key], err = encodeRow(&sum, Row{Chains: slices.Concat(chains, bags), Wards: sum.Wards()}); err != nil {
-			return nil, nil, err
+		if to[boardPrefix+rank+sum.Key], err = encodeRow(&sum, Row{Chains: slices.Concat(chains, bags), Wards: sum.Wards()}); err != nil {
+			return err
 		}
 	}
-	return rows, chains, nil
+	return nil
 }
 
 func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ items, chains []event.Entity, _ error) {
@@ -186,6 +185,7 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 			continue
 		}
 		unit.Timeline = nil
+		rows.addCoded(unit)
 		for _, other := range unit.OtherLabels() { // reading it has the row folded again when that gets a record
 			if _, err := site.Read(other); err != nil {
 				return nil, nil, err
@@ -198,6 +198,9 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 		rows[unitPrefix+unit.Key] = row
 		if unit.InStock() {
 			rows[stockPrefix+unit.Key] = row
+		}
+		if unit.InStock() || slices.ContainsFunc(unit.Alerts, func(a record.Alert) bool { return !a.Acknowledged }) {
+			rows.addInUse(label)
 		}
 	}
 	return rows, chains, nil

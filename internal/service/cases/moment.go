@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/core/charts"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -15,32 +17,42 @@ import (
 // A moment is all that a follower takes from the server in one turn.
 type moment struct {
 	View
+	number      uint64 // among its follower's looks
 	standings   charts.Standings
 	site        clinic.Site
 	zoneRules   string
 	reportItems string
 	decoding    bool
 
+	beginBoardFold func() (done func()) // the server's
+
 	// While the site lacks pages, read gives the charts in use their essential records from the directory.
 	read   event.ChartReader
 	lent   []event.Entity
 	lender string
 
+	// history is the pages whose changes count. It is all of them, unless the moment is early.
+	history *ledger.View
+	care    *charts.CareView // nil unless it is early
+	origin  string           // that view's
+	// current is the server's CurrentCharts, if it was asked for.
+	current func() ([]event.Entity, int64, error)
+
 	heldBack map[event.PhoneID][]string // describes the events that are kept out of charts until their place is known
 }
 
 // look waits until what it has seen is durable, so no saved summary is ever ahead of the saved history.
-func look(ctx context.Context, backend Backend) (*moment, error) {
-	m := &moment{heldBack: map[event.PhoneID][]string{}}
+func look(ctx context.Context, backend Backend, withCurrent bool) (m *moment, _ error) {
 	err := backend.Do(ctx, func(s *server.Server) {
-		m.View = ViewOf(s)
-		m.decoding = s.Decoding()
-		m.standings = s.Standings()
-		m.reportItems = s.Roster().Setting(roster.SettingReportItems)
+		m = momentOf(s)
+		if withCurrent {
+			m.current = s.CurrentCharts()
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
+	m.history = m.Snapshot.View
 	exceptions := m.Order()
 	m.site, m.zoneRules, m.read = m.Site(nil), rulesOf(m.Now.Location()), m.Charts
 	if m.Standing().Unsettled() && m.Standing().Missing > 0 {
@@ -56,16 +68,28 @@ func look(ctx context.Context, backend Backend) (*moment, error) {
 	return m, nil
 }
 
+func momentOf(s *server.Server) *moment {
+	return &moment{
+		View: ViewOf(s), decoding: s.Decoding(), standings: s.Standings(), reportItems: s.Roster().Setting(roster.SettingReportItems),
+		heldBack: map[event.PhoneID][]string{}, beginBoardFold: s.BeginBoardFold,
+	}
+}
+
 // fetching reports whether the history is still coming in from the phones.
 func (m *moment) fetching() bool {
 	return m.Standing().State == server.Rebuilding && m.Standing().Missing > 0
 }
 
-// siteFor gives one fold of a projection its reader, and only the facts that it may depend on.
-func (m *moment) siteFor(p projection) (clinic.Site, event.ChartReader) {
-	site := m.site
-	if !p.bedside {
-		site = clinic.Site{Author: site.Author, Ward: site.Ward, Copied: site.Copied, Unheard: site.Unheard, Zone: site.Zone}
+// sourcesFor gives one fold of an entity its reader, and only the facts that it may depend on.
+func (m *moment) sourcesFor(entity event.Entity) sources {
+	site, read, omitted := m.site, m.read, func(event.Entity) int { return 0 }
+	if m.care != nil {
+		site.MayLack = func(chain event.Entity) bool { return m.care.Depth(chain) == census.Lacking }
+		read, omitted = m.care.Read, func(chain event.Entity) int { return m.care.Has(chain).Omitted }
 	}
-	return WithKin(site, m.read, m.Kin)
+	site, read = WithKin(site, read, m.Kin)
+	return sources{
+		plain:   clinic.Site{Author: site.Author, Ward: site.Ward, Copied: site.Copied, Unheard: site.Unheard, Zone: site.Zone, Kin: site.Kin},
+		bedside: func() clinic.Site { return site }, read: read, omitted: omitted,
+	}
 }

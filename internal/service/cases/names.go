@@ -77,7 +77,7 @@ func (x *Index) Find(ctx context.Context, text string, deadline time.Time) (foun
 	for _, word := range identity.SearchWords(text) {
 		wanted = append(wanted, []byte(word))
 	}
-	err := x.patients.read(ctx, patience{until: deadline}, func(r *reading) error {
+	err := x.all.read(ctx, patience{until: deadline}, func(r *reading) error {
 		found = Matches{Standing: r.Standing(), Zone: daily.ZoneName(r.Now), Patients: []*Match{}}
 		err := r.stored.Scan(namePrefix, func(key string, value []byte) error {
 			if !slices.ContainsFunc(wanted, func(word []byte) bool { return !bytes.Contains(value[rankBytes:], word) }) {

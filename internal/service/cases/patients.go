@@ -2,25 +2,17 @@ package cases
 
 import (
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
-// patientSummaries has what the daily report, a search by name and a question need of every patient who has ever come.
-var patientSummaries = projection{name: "patients", entityType: record.PatientType, fold: foldPatients}
-
-func foldPatients(site clinic.Site, read event.ChartReader, patient event.Entity) (items, []event.Entity, error) {
-	site, allowance := site.Within(read, clinic.Need{})
-	people, chains, err := site.Cases(patient.Key)
-	if err != nil {
-		return nil, nil, err
-	}
-	summaries := items{}
-	summaries.addPeriod(chains, people, allowance.Omitted(record.PatientType) > 0)
+// addPatients adds what the daily report, a search by name and a question need of every patient who has ever come.
+func (to items) addPatients(people []clinic.Case, chains []event.Entity, allowance *abridge.Allowance) {
+	to.addPeriod(chains, people, allowance.Omitted(record.PatientType) > 0)
 	for _, c := range people {
-		summaries.addName(c)
-		summaries.addDigest(daily.Digest(c, allowance.Cut()))
+		to.addName(c)
+		to.addDigest(daily.Digest(c, allowance.Cut()))
 	}
-	return summaries, chains, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
 
@@ -44,21 +45,11 @@ type candidates struct {
 }
 
 func (x *Index) candidates(ctx context.Context, q Question, deadline time.Time) (found candidates, _ error) {
-	followers := []*follower{x.blood, x.patients} // in the order of their bands
-	if q.Drug != "" {
-		followers = followers[1:]
-	}
-	for _, f := range followers {
-		before := found
-		err := f.read(ctx, patience{until: deadline}, func(r *reading) error {
-			found = before
-			return found.add(r, q)
-		})
-		if err != nil {
-			return found, err
-		}
-	}
-	return found, nil
+	err := x.all.read(ctx, patience{until: deadline}, func(r *reading) error {
+		found = candidates{}
+		return found.add(r, q)
+	})
+	return found, err
 }
 
 func (c *candidates) add(r *reading, q Question) error {
@@ -67,7 +58,11 @@ func (c *candidates) add(r *reading, q Question) error {
 	if err != nil {
 		return err
 	}
-	return r.stored.Scan(periodPrefix, func(key string, value []byte) error {
+	prefix := periodPrefix
+	if q.Drug != "" {
+		prefix += record.PatientType + "/"
+	}
+	return r.stored.Scan(prefix, func(key string, value []byte) error {
 		first, last := int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:]))
 		if last < asked.from || first >= asked.to {
 			return nil

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/format/sorted"
 	"lifeboat/internal/host/wake"
 )
@@ -18,6 +19,8 @@ const (
 	mostTries = 5
 	// betweenLooks is the pause of a read that waits for pages to be decoded.
 	betweenLooks = 50 * time.Millisecond
+	// betweenGatherings is that of one which waits for them to be fetched.
+	betweenGatherings = 500 * time.Millisecond
 )
 
 // Progress says how many charts have been read, of those that are due. As an error, it says that they have not all been.
@@ -33,27 +36,38 @@ func (p Progress) Error() string {
 // A reading is a follower's items at one moment of the site.
 type reading struct {
 	*moment
-	stored   *sorted.Snapshot
-	progress Progress
+	stored *sorted.Snapshot
+	// unread is how many charts that the reader needs are due, and oldUnread how many others are.
+	unread, oldUnread int
 }
+
+func (r *reading) standing() server.Standing { return exceptOld(r.Standing(), r.oldUnread) }
 
 // A patience says how long a reader waits for charts that are due. The zero value waits for them all.
 type patience struct {
 	until time.Time
 	// willDo takes the items as they are when the time is up. Without it, the read then fails with a Progress.
 	willDo bool
+	// current waits only for the current charts, if those are known. If since is set, they must reach as far back as that gives.
+	current bool
+	since   func(*moment) time.Time
+	// entityType is that of the charts whose lack of records holds up an early answer.
+	entityType string
 }
+
+func (wait patience) late() bool { return !wait.until.IsZero() && time.Now().After(wait.until) }
 
 // read brings the follower up to date, and calls use with its items. If use finds that the items are damaged, or that
 // the history's files have changed, it is called again.
 func (f *follower) read(ctx context.Context, wait patience, use func(*reading) error) error {
-	for failures := 0; ; {
-		r, err := f.advance(ctx, wait)
+	for failures, asked := 0, f.looks.Load(); ; {
+		r, err := f.advance(ctx, wait, asked)
 		if r != nil {
 			err = f.use(ctx, r, use)
+			asked = f.looks.Load() // another try needs another moment
 		}
-		if errors.Is(err, errDecoding) {
-			if wake.After(ctx, betweenLooks) {
+		if pause := pauseAfter(err); pause > 0 {
+			if wake.After(ctx, pause) {
 				continue
 			}
 			return ctx.Err()
@@ -69,6 +83,17 @@ func (f *follower) read(ctx context.Context, wait patience, use func(*reading) e
 	}
 }
 
+// pauseAfter is how long to wait before another step, if an error will pass by itself.
+func pauseAfter(err error) time.Duration {
+	switch {
+	case errors.Is(err, errDecoding):
+		return betweenLooks
+	case errors.Is(err, errGathering):
+		return betweenGatherings
+	}
+	return 0
+}
+
 func (f *follower) use(ctx context.Context, r *reading, use func(*reading) error) error {
 	defer r.stored.Close()
 	err := use(r)
@@ -79,36 +104,74 @@ func (f *follower) use(ctx context.Context, r *reading, use func(*reading) error
 	return err
 }
 
-// advance takes one step. It gives no reading if the reader would rather wait for another.
-func (f *follower) advance(ctx context.Context, wait patience) (*reading, error) {
+// advance takes one step, for a reader who asked after some look. It gives no reading if the reader would rather wait for another.
+func (f *follower) advance(ctx context.Context, wait patience, asked uint64) (*reading, error) {
 	if err := f.takeTurn(ctx); err != nil {
 		return nil, err
 	}
 	defer f.turn.Release(1)
-	if !wait.willDo || !f.resting(ctx) {
+	if err := f.gather(ctx, wait.entityType); err != nil {
+		return nil, err
+	}
+	if !f.lastStepServes(ctx, wait, asked) {
 		start := time.Now()
-		if err := f.step(ctx, foldsAtOnce(), func() error { return nil }); err != nil {
+		if err := f.step(ctx, wait, f.workers, func() error { return nil }); err != nil {
 			return nil, err
 		}
 		f.restUntil = time.Now().Add(restFactor * time.Since(start))
 	}
-	progress := *f.progress.Load()
-	late := !wait.until.IsZero() && time.Now().After(wait.until)
+	if f.early && !wait.suits(&shortlist{since: f.seen.care.Shortlist().Since}, f.seen) {
+		return nil, errNotEarly
+	}
+	unread, old := f.unread(wait)
+	gathering := f.gatheringOf(wait.entityType)
+	late := wait.late()
 	switch {
-	case len(f.due) == 0, wait.willDo && (late || f.seen.fetching()):
-		return &reading{moment: f.seen, stored: f.stored.Snapshot(), progress: progress}, nil
+	case unread+gathering == 0, wait.willDo && (late || f.seen.fetching()):
+		return &reading{moment: f.seen, stored: f.stored.Snapshot(), unread: unread + gathering, oldUnread: old}, nil
 	case late:
+		progress := *f.progress.Load()
+		progress.Read -= min(gathering, progress.Read)
 		return nil, progress
+	case gathering > 0:
+		return nil, errGathering
 	}
 	return nil, nil
 }
 
-// resting reports whether the last step should serve again, to leave the processor to a rebuild.
-func (f *follower) resting(ctx context.Context) bool {
-	if f.seen == nil || !f.seen.fetching() || time.Now().After(f.restUntil) {
+// lastStepServes reports whether another step would be of no use to a reader. So those who wait together share one.
+func (f *follower) lastStepServes(ctx context.Context, wait patience, asked uint64) bool {
+	if f.seen == nil {
 		return false
 	}
-	now, err := look(ctx, f.index.backend)
+	unread, _ := f.unread(wait)
+	gathering := f.gatheringOf(wait.entityType)
+	switch {
+	case f.seen.number > asked && unread+gathering == 0:
+		return true
+	case wait.willDo:
+		return f.resting(ctx)
+	}
+	return gathering > 0
+}
+
+// errGathering says that some charts wait for their pages.
+var errGathering = errors.New("some charts in use are still being gathered")
+
+// workers leaves a core to a rebuild that is still fetching.
+func (f *follower) workers(now *moment) int {
+	if f.early && now.fetching() {
+		return max(1, foldsAtOnce()-1)
+	}
+	return foldsAtOnce()
+}
+
+// resting reports whether the last step should serve again, to leave the processor to a rebuild.
+func (f *follower) resting(ctx context.Context) bool {
+	if !f.seen.fetching() || time.Now().After(f.restUntil) {
+		return false
+	}
+	now, err := f.look(ctx)
 	return err == nil && now.fetching() && now.lender == f.Lender
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/daily"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/pack"
 )
@@ -24,11 +25,25 @@ type Report struct {
 	Made     time.Time       `json:"made"`
 	Ended    bool            `json:"ended"`
 	Standing server.Standing `json:"standing"`
+	// Early says that it was made in a rebuild, from the charts that are in use or were written on that day.
+	Early bool `json:"early,omitempty"`
 }
 
 // Report counts one of the site's days, or today if none is named. If it is given a deadline, and the charts have not
 // all been read by then, the error is a Progress.
-func (x *Index) Report(ctx context.Context, date string, deadline time.Time) (report Report, _ error) {
+func (x *Index) Report(ctx context.Context, date string, deadline time.Time) (Report, error) {
+	return x.report(ctx, date, deadline, x.all.read)
+}
+
+// CurrentReport is Report for a reader who need not wait for the charts that are not current, if the day is recent enough.
+// Only a record that was written on an earlier day, and dated ahead, could put one of those in it.
+func (x *Index) CurrentReport(ctx context.Context, date string, deadline time.Time) (Report, error) {
+	return x.report(ctx, date, deadline, x.readCurrent)
+}
+
+func (x *Index) report(
+	ctx context.Context, date string, deadline time.Time, read func(context.Context, patience, func(*reading) error) error,
+) (report Report, _ error) {
 	if _, err := daily.ParseDay(date, time.UTC); date != "" && err != nil {
 		return report, Refusal{err}
 	}
@@ -36,23 +51,32 @@ func (x *Index) Report(ctx context.Context, date string, deadline time.Time) (re
 	if err := x.backend.Do(ctx, func(s *server.Server) { siteName = s.Status().Site }); err != nil {
 		return report, err
 	}
-	err := x.patients.read(ctx, patience{until: deadline}, func(r *reading) error {
+	wait := patience{until: deadline, entityType: record.PatientType, since: func(now *moment) time.Time {
+		day, _ := dayOf(date, now.Now) // the date has been checked
+		return day.Start()
+	}}
+	err := read(ctx, wait, func(r *reading) error {
 		table, err := daily.ParseItems(cmp.Or(r.reportItems, daily.DefaultItems))
 		if err != nil {
 			return err
 		}
-		day, err := daily.ParseDay(cmp.Or(date, r.Now.Format(time.DateOnly)), r.Now.Location())
+		day, err := dayOf(date, r.Now)
 		if err != nil {
 			return err
 		}
 		patients, err := r.patientsAround(day)
 		report = Report{
 			Site: siteName, Report: daily.Count(table, day, slices.Values(patients)),
-			Made: r.Now.Truncate(time.Second), Ended: !r.Now.Before(day.End()), Standing: r.Standing(),
+			Made: r.Now.Truncate(time.Second), Ended: !r.Now.Before(day.End()), Standing: r.standing(), Early: r.care != nil,
 		}
 		return err
 	})
 	return report, err
+}
+
+// dayOf gives the day that has a date, or the present one.
+func dayOf(date string, now time.Time) (daily.Day, error) {
+	return daily.ParseDay(cmp.Or(date, now.Format(time.DateOnly)), now.Location())
 }
 
 // A patient's digest is stored under each bucket of time in which they have something to count, so a report reads only

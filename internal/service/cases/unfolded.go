@@ -21,19 +21,19 @@ const unfoldedPrefix = "unfolded/" // then a band
 const AlertUnfolded = "unfolded"
 
 // unfoldedItems stands in for the items of such a chart.
-func (p projection) unfoldedItems(entity event.Entity) (_ items, err error) {
+func unfoldedItems(entity event.Entity) (_ items, err error) {
 	made := items{unfoldedPrefix + bandOf(entity): {1}}
 	chains := []event.Entity{entity}
 	alerts := []record.Alert{{
 		ID: AlertUnfolded, Kind: AlertUnfolded, Entity: entity, Events: []event.ID{},
 		Text: phrase.Say("alert.unfolded"), Remedy: phrase.Say("remedy.export"),
 	}}
-	switch p.name {
-	case boardRows.name:
+	switch record.TypeOf(entity) {
+	case record.PatientType:
 		made[boardPrefix+"!"+entity.Key], err = encodeRow(&clinic.Summary{
 			Key: entity.Key, Keys: []string{entity.Key}, Alerts: alerts, Allergies: []drugs.Allergy{}, Stays: []stays.Summary{},
 		}, Row{Chains: chains, Wards: []string{everyWard}})
-	case bloodRows.name:
+	case record.UnitType:
 		made[unitPrefix+entity.Key], err = encodeRow(&blood.Unit{Key: entity.Key, Fate: blood.FateUnknown, Alerts: alerts}, Row{Chains: chains})
 	}
 	return made, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -50,14 +49,11 @@ func TestAChartWhoseFoldPanicsIsMarkedAndHarmsNoOther(t *testing.T) {
 	site, files := serverWith("P-1", "P-BAD", "P-2"), memstore.NewFileCache()
 	for range 2 { // the second starts from what the first saved
 		x := NewIndex(site, func() store.FileCache { return files }, slog.New(slog.DiscardHandler))
-		for _, f := range []*follower{x.board, x.patients} {
-			fold := f.fold
-			f.fold = func(site clinic.Site, read event.ChartReader, entity event.Entity) (items, []event.Entity, error) {
-				if entity.Key == "P-BAD" {
-					panic("a bug")
-				}
-				return fold(site, read, entity)
+		x.all.fold = func(from sources, entity event.Entity) (items, []event.Entity, error) {
+			if entity.Key == "P-BAD" {
+				panic("a bug")
 			}
+			return foldChart(from, entity)
 		}
 		x.CatchUp(t.Context())
 		var rows []string

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 	"lifeboat/internal/service/zones"
@@ -51,13 +52,15 @@ type Roster interface {
 	// CopiedPhones are those that have been on more than one device.
 	CopiedPhones() []event.PhoneID
 	// Unheard is as a roster.Roster gives it.
-	Unheard() map[event.Term][]event.Term
+	Unheard() map[event.Term][]event.Unheard
 	// WrittenOff is the positions that were given up for lost.
 	WrittenOff() event.Spans
 	// Cleared is those of them that can hide no entry of a chart, which has a kinship.
 	Cleared(entity, kinship event.Entity) event.Spans
 	// Sought is the other positions that may hide one, and that no reachable phone has.
 	Sought(entity, kinship event.Entity) event.Spans
+	// BlindSpells is as a roster.Roster gives it.
+	BlindSpells() []roster.BlindSpell
 	// Awaiting says whether history is still being gathered, and which phones may hold doses that it lacks.
 	Awaiting() (rebuilding bool, silences []silence.Silence)
 	// Wards are those that have a phone.
@@ -81,10 +84,10 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		WrittenOff: site.WrittenOff(),
 		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
 		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },
-		Unheard:    func(term event.Term) []event.Term { return unheard[term] },
+		Unheard:    func(term event.Term) []event.Unheard { return unheard[term] },
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: stays.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
-		Drugs: site.Drugs(), Scores: site.Scores(),
+		Drugs: site.Drugs(), Scores: site.Scores(), BlindSpells: site.BlindSpells(),
 	}
 }
 

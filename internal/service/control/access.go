@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/audit"
+	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/export"
 )
 
@@ -23,9 +24,11 @@ func (c *Client) Access(ctx context.Context, q audit.Question) (audit.Answer, er
 }
 
 func (h handlers) access(ctx context.Context, q audit.Question) (answer audit.Answer, err error) {
-	err = retry(ctx, func() error {
-		answer, err = audit.Ask(ctx, h.backend, q)
-		return err
+	err = WithRecords(ctx, h.backend, h.patients, func(backend Backend, _ *cases.Index) error {
+		return retry(ctx, func() error {
+			answer, err = audit.Ask(ctx, backend, q)
+			return err
+		})
 	})
 	return answer, err
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"lifeboat/internal/core/ledger"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/cases"

@@ -7,8 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"lifeboat/internal/core/checkpoints"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/safety/checkpoints"
 	"lifeboat/internal/format/checkpoint"
 )
 

@@ -32,9 +32,11 @@ type CheckpointWord struct {
 	Covers  event.Spans
 	Events  int
 	Verdict checkpoint.Verdict
+	// Provisional says that old pages are still to be decoded, after which it is compared again.
+	Provisional bool
 }
 
-// A pageVersion is the start of a page's fingerprint, which changes whenever the page gains anything.
+// A pageVersion is the start of a page's fingerprint, plus how many blobs it lacks. It changes whenever the page gains anything.
 type pageVersion uint64
 
 // A coverageAnswer has the sets of every page in place of their union. Sets are in their binary form.
@@ -101,7 +103,7 @@ func (h handlers) coverage(ctx context.Context, known []pageVersion) (answer cov
 	snapshot, err := query(ctx, h.backend, func(s *server.Server) *server.Snapshot {
 		answer.Term = s.Term()
 		if c, verdict := s.EarlierCheckpoint(); verdict != "" {
-			answer.Checkpoint = &CheckpointWord{Covers: c.Covers, Events: c.Events, Verdict: verdict}
+			answer.Checkpoint = &CheckpointWord{Covers: c.Covers, Events: c.Events, Verdict: verdict, Provisional: s.LastCheckDue()}
 		}
 		return s.Snapshot()
 	})
@@ -119,7 +121,7 @@ func (h handlers) coverage(ctx context.Context, known []pageVersion) (answer cov
 	answer.Events = snapshot.Events()
 	slices.Sort(known)
 	for _, page := range snapshot.Pages() {
-		told := pageAnswer{Version: pageVersion(binary.BigEndian.Uint64(page.Fingerprint[:]))}
+		told := pageAnswer{Version: pageVersion(binary.BigEndian.Uint64(page.Fingerprint[:]) + uint64(page.Bare.Len()))}
 		if _, isKnown := slices.BinarySearch(known, told.Version); !isKnown {
 			told.Held = page.Held.Append(nil)
 			told.Essential = page.Essential.Append(nil)

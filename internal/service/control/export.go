@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/service/api/bound"
@@ -81,6 +82,22 @@ func RoomForExport(ctx context.Context) (release func(), err error) {
 	return release, err
 }
 
+// AwaitLastCheck waits until a rebuilt server has decoded and checked its old pages, if that is all that it has left to do. An
+// export needs them all decoded in any case, and can then be called complete.
+func AwaitLastCheck(ctx context.Context, backend Backend) error {
+	const lookEvery = 100 * time.Millisecond
+	for {
+		if checking, err := query(ctx, backend, (*server.Server).InLastCheck); err != nil || !checking {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lookEvery):
+		}
+	}
+}
+
 // SendExport answers a request with a snapshot's history, and with its standing in a header.
 func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Snapshot) error {
 	standing := snapshot.Standing()
@@ -102,6 +119,9 @@ func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapsho
 		return format, nil, err
 	}
 	format.Scratch = h.dir
+	if err := AwaitLastCheck(r.Context(), h.backend); err != nil {
+		return format, nil, err
+	}
 	snapshot, err := query(r.Context(), h.backend, (*server.Server).ExportSnapshot)
 	if err != nil {
 		return format, nil, err

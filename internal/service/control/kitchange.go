@@ -80,7 +80,12 @@ func IssueKit(ctx context.Context, host *serverhost.Host, draft kit.Draft) (*kit
 	if err := requireAgreement(ctx, host, draft.Code()); err != nil {
 		return nil, err
 	}
-	return host.Folder().Identity.Successor(draft)
+	k, err := host.Folder().Identity.Successor(draft)
+	if err != nil {
+		return nil, err
+	}
+	k.Network, err = query(ctx, host, host.Network)
+	return k, err
 }
 
 // FinishKitChange takes the last step as far as it can go now.

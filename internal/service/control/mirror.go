@@ -4,16 +4,28 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 )
+
+const mirrorAddressesCommand command[[]string, struct{}] = "/mirror-addresses"
+
+// mostMirrorAddresses bounds the calls that a server keeps up.
+const mostMirrorAddresses = 4
 
 // A Mirror is a backend whose role may be to copy another server.
 type Mirror interface {
 	ReadCopy(ctx context.Context, use func(serverhost.MirrorCopy) error) error
+	LogReadingOfCopy(ctx context.Context, action access.Action, detail string) error
 }
 
 // AsMirror gives a backend as a Mirror, if it is running as one.
@@ -22,48 +34,64 @@ func AsMirror(backend Backend) (Mirror, bool) {
 	return mirror, running && backend.Role().Mirror
 }
 
-// ReportFromMirror counts a day from a mirror's own copy, so headquarters has the report even when the site is out of reach.
-func ReportFromMirror(ctx context.Context, mirror Mirror, day string) (report cases.Report, err error) {
-	err = mirror.ReadCopy(ctx, func(held serverhost.MirrorCopy) error {
-		own, err := query(ctx, held, (*server.Server).Status)
-		if err != nil {
-			return err
-		}
+// WithRecords has use read a server's records. On a mirror they are its own copy, so headquarters has them even when the site is
+// out of reach.
+func WithRecords(ctx context.Context, backend Backend, index *cases.Index, use func(Backend, *cases.Index) error) error {
+	mirror, is := AsMirror(backend)
+	if !is {
+		return use(backend, index)
+	}
+	return mirror.ReadCopy(ctx, func(held serverhost.MirrorCopy) error {
 		index := cases.NewIndex(held, held.Summaries, slog.New(slog.DiscardHandler))
 		defer index.Save()
+		return use(held, index)
+	})
+}
+
+// ReportFromMirror counts a day from a mirror's own copy.
+func ReportFromMirror(ctx context.Context, mirror Backend, day string) (report cases.Report, err error) {
+	err = WithRecords(ctx, mirror, nil, func(_ Backend, index *cases.Index) error {
 		report, err = index.Report(ctx, day, time.Time{})
-		report.Standing = standingOfCopy(held, own)
 		return err
 	})
 	return report, err
 }
 
-// standingOfCopy is the one that the leader last gave, since no phone reports to a mirror. What the copy itself shows
-// can only make that worse.
-func standingOfCopy(held serverhost.MirrorCopy, own server.Status) server.Standing {
-	st := server.Standing{State: server.Rebuilding, Missing: own.Missing, Unheard: []string{}, Except: []string{}}
-	if told := held.Leaders; told == nil {
-		st.Except = append(st.Except, "whatever the site lacks or this mirror has yet to copy, since it has not been told the site's standing")
-		if !held.Online && own.Events > 0 { // as after an upgrade from 0.7.0, which stored no standing
-			st.State = server.CaughtUp
-			if own.Missing > 0 {
-				st.State = server.Gaps
-			}
+// LogArrival logs a request whose rule asks for that, on a leader or a mirror.
+func LogArrival(ctx context.Context, backend Backend, action access.Action, path string) error {
+	if mirror, is := AsMirror(backend); is {
+		return mirror.LogReadingOfCopy(ctx, action, path)
+	}
+	return backend.Peek(ctx, func(s *server.Server) { s.LogReading(action, event.Entity{}, path) })
+}
+
+// SetMirrorAddresses has whichever server leads call the mirrors at some addresses, and no others.
+func (c *Client) SetMirrorAddresses(ctx context.Context, addresses []string) error {
+	_, err := mirrorAddressesCommand.call(ctx, c, addresses)
+	return err
+}
+
+func (h handlers) setMirrorAddresses(ctx context.Context, addresses []string) (struct{}, error) {
+	return change(ctx, h.backend, func(s *server.Server) error { return SetMirrorAddressesOn(s, addresses) })
+}
+
+// SetMirrorAddressesOn is Client.SetMirrorAddresses for a server in this process.
+func SetMirrorAddressesOn(s *server.Server, addresses []string) error {
+	var urls []string
+	for _, address := range addresses {
+		if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
+			address = "https://" + address
 		}
-	} else {
-		st.State, st.Missing, st.AsOf, st.Stale = server.State(told.State), told.Missing, time.UnixMilli(told.AsOf).UTC(), told.Stale
-		st.Unheard, st.Except = append(st.Unheard, told.Caveats.Unheard...), append(st.Except, told.Caveats.Except...)
-		if lacked := max(told.Events-own.Events, own.Missing-told.Missing); lacked > 0 {
-			st.Missing += lacked
-			st.Except = append(st.Except, fmt.Sprintf("%d entries that this mirror's copy lacks", lacked))
-			if !st.Unsettled() {
-				st.State = server.Gaps
-			}
+		url, err := link.CleanURL(address)
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(urls, url) {
+			urls = append(urls, url)
 		}
 	}
-	if !held.Connected {
-		st.Stale = true
-		st.Except = append(st.Except, "this mirror cannot reach the site, and lacks whatever has been written since it could")
+	if len(urls) > mostMirrorAddresses {
+		return fmt.Errorf("a site calls at most %d mirrors", mostMirrorAddresses)
 	}
-	return st
+	return s.Set(roster.SettingMirrors, strings.Join(urls, " "))
 }

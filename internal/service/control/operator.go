@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"time"
 	"unicode/utf8"
 
 	"lifeboat/internal/core/server"
@@ -14,9 +15,10 @@ const (
 	revokeCommand   command[[]string, struct{}]     = "/revoke"
 	writeOffCommand command[writeOffArgs, struct{}] = "/write-off"
 
-	slipsCommand         command[struct{}, []server.Slip] = "/slips"
-	cancelSlipCommand    command[string, struct{}]        = "/cancel-slip"
-	confirmRosterCommand command[struct{}, struct{}]      = "/confirm-roster"
+	unheardCommand       command[time.Duration, []server.UnheardPhone] = "/unheard"
+	slipsCommand         command[struct{}, []server.Slip]              = "/slips"
+	cancelSlipCommand    command[string, struct{}]                     = "/cancel-slip"
+	confirmRosterCommand command[struct{}, struct{}]                   = "/confirm-roster"
 )
 
 // Invite is MakeSlip for a carer's phone. With override, the enrolment does not wait for other phones to hold it.
@@ -81,17 +83,38 @@ func (h handlers) revoke(ctx context.Context, names []string) (struct{}, error) 
 	return change(ctx, h.backend, func(s *server.Server) error { return s.Revoke(names...) })
 }
 
-// writeOffArgs names a phone or a gap.
+// writeOffArgs names phones or a gap.
 type writeOffArgs struct {
-	Phone *string
-	Gap   event.Spans
-	Off   bool
+	Phones []string
+	Gap    event.Spans
+	Off    bool
 }
 
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (c *Client) WriteOffPhone(ctx context.Context, name string, off bool) error {
-	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phone: &name, Off: off})
+	return c.WriteOffPhones(ctx, []string{name}, off)
+}
+
+// WriteOffPhones is WriteOffPhone for several, in one act.
+func (c *Client) WriteOffPhones(ctx context.Context, names []string, off bool) error {
+	if len(names) == 0 {
+		return errors.New("name the phones to write off")
+	}
+	_, err := writeOffCommand.call(ctx, c, writeOffArgs{Phones: names, Off: off})
 	return err
+}
+
+// Unheard lists the phones that the roll call is waiting for, and that have been silent for at least some time.
+func (c *Client) Unheard(ctx context.Context, silentFor time.Duration) ([]server.UnheardPhone, error) {
+	return unheardCommand.call(ctx, c, silentFor)
+}
+
+func (h handlers) unheard(ctx context.Context, silentFor time.Duration) (phones []server.UnheardPhone, err error) {
+	_, err = change(ctx, h.backend, func(s *server.Server) (err error) {
+		phones, err = s.UnheardPhones(silentFor)
+		return err
+	})
+	return phones, err
 }
 
 // WriteOffGap stops missing positions from holding the site in the gaps state, or undoes that.
@@ -103,8 +126,8 @@ func (c *Client) WriteOffGap(ctx context.Context, gap event.Spans, off bool) err
 
 func (h handlers) writeOff(ctx context.Context, args writeOffArgs) (struct{}, error) {
 	return change(ctx, h.backend, func(s *server.Server) error {
-		if args.Phone != nil {
-			return s.WriteOffPhone(*args.Phone, args.Off)
+		if len(args.Phones) > 0 {
+			return s.WriteOffPhones(args.Phones, args.Off)
 		}
 		if args.Gap == nil {
 			args.Gap = s.EveryPosition()

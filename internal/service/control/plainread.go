@@ -12,9 +12,12 @@ import (
 
 const plainReadPath = "/plain-read"
 
-// ServeCharts has the API's own handler of charts answer PlainRead. A drill reads that way, since a token would be
+// ServeCharts has the API's own handlers answer PlainRead and PlainList. A drill reads that way, since a token would be
 // sent to every phone in the middle of the rebuild that it is timing.
-func (e *Endpoint) ServeCharts(handler http.Handler) { e.routes.Handle("POST "+plainReadPath, handler) }
+func (e *Endpoint) ServeCharts(handler http.Handler) {
+	e.routes.Handle("POST "+plainReadPath, handler)
+	e.routes.Handle("POST "+plainReadPath+"/{list}", handler)
+}
 
 // PlainRead gives the events that the API shows, with their bodies, in a chart. It fails if the API refuses.
 func (c *Client) PlainRead(ctx context.Context, entity event.Entity, partial bool) (map[event.ID]bool, error) {
@@ -36,4 +39,14 @@ func (c *Client) PlainRead(ctx context.Context, entity event.Entity, partial boo
 		shown[line.ID] = !line.Missing
 	}
 	return shown, err
+}
+
+// PlainList decodes into answer what the API gives for "board", "blood" or "report". It fails if the API refuses.
+func (c *Client) PlainList(ctx context.Context, list string, query url.Values, answer any) error {
+	response, err := c.send(ctx, plainReadPath+"/"+list+"?"+query.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return json.NewDecoder(response.Body).Decode(answer)
 }

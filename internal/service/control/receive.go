@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/handover"
+	"lifeboat/internal/service/pieces"
 )
 
 const (
@@ -59,6 +60,10 @@ func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, k
 	id, err := identityOf(ctx, dir, backend)
 	if err != nil {
 		return Received{}, err
+	}
+	buffered := bufio.NewReader(file)
+	if file = buffered; pieces.Is(buffered) {
+		return receivePieces(ctx, backend, id.Server.Site, buffered)
 	}
 	open := func(in io.Reader) (*handover.Reader, error) {
 		return handover.Open(bufio.NewReader(in), id.Server.Site, func(lock handover.Lock) (handover.FileKey, error) {
@@ -120,13 +125,18 @@ func (r *receiver) take(ctx context.Context) (Received, error) {
 	if err == nil {
 		err = r.file.Each(func(record handover.Record) error { return r.takeRecord(ctx, record) })
 	}
-	if err == nil {
-		err = r.awaitHistory(ctx)
-	}
 	if err != nil {
 		return Received{}, err
 	}
-	err = r.backend.Do(ctx, func(s *server.Server) {
+	return r.finish(ctx)
+}
+
+// finish waits for what the file has set going, and says what came of it.
+func (r *receiver) finish(ctx context.Context) (Received, error) {
+	if err := r.awaitHistory(ctx); err != nil {
+		return Received{}, err
+	}
+	err := r.backend.Do(ctx, func(s *server.Server) {
 		s.ParkSymbols()
 		r.result.Recovered = s.CountHeld(r.mayFill)
 		r.result.conclude(s.Status())
@@ -159,7 +169,7 @@ func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error
 			return s.ReceivePart(r.file.Phone, *record.Part)
 		}
 		if carried := record.Carried; carried != nil {
-			return s.ReceiveCarried(r.file.Phone, carried.Stretch, carried.HasRival, &r.result.Writes)
+			return s.ReceiveCarried(r.file.Phone, carried.Stretch, &r.result.Writes)
 		}
 		return s.ReceiveWrites(r.file.Phone, record.Writes, &r.result.Writes)
 	})

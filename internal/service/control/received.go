@@ -36,7 +36,8 @@ func (r *Received) conclude(site server.Status) {
 	r.State = site.State
 	r.Missing = site.Missing
 	w := r.Writes
-	r.say(true, "This is the file of phone %s, saved at %s UTC.", r.Phone, r.Saved.Format("2006-01-02 15:04"))
+	r.say(r.Phone == "", "This is a file of pieces, from a mission's close.")
+	r.say(r.Phone != "", "This is the file of phone %s, saved at %s UTC.", r.Phone, r.Saved.Format("2006-01-02 15:04"))
 	r.say(r.Recovered+r.Shares+w.New+w.ForReview+r.Excluded == 0, "It has nothing that this server lacks.")
 	r.say(r.Recovered > 0, "Missing records that it brought back: %d.", r.Recovered)
 	r.say(r.Shares > 0, "Shares of older records that it added: %d.", r.Shares)

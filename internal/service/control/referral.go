@@ -12,9 +12,9 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/admission"
-	"lifeboat/internal/core/sequencer"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
@@ -51,10 +51,11 @@ func (r ReferRequest) check() error {
 
 // An AdmitRequest brings a referral from another site.
 type AdmitRequest struct {
-	File   []byte
-	Code   string
-	Ward   string
-	DryRun bool
+	File    []byte
+	Code    string
+	Ward    string
+	DryRun  bool
+	Answers referral.Answers
 	// By is the hash of the token that brought the file, or zero for a command at the server.
 	By event.Hash
 	// Patience is how long to wait for one more record to become safe.
@@ -177,7 +178,11 @@ func (j *judgedSite) weigh(key string, chart server.Chart, awaitsReview bool) {
 
 // Refer makes a patient's referral, signed by the server. An ambulance does not wait for a rebuild, so neither does
 // this: the file then says that it may be incomplete.
-func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (made referral.Made, _ error) {
+func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (referral.Made, error) {
+	return referUnder(ctx, backend, request, referral.NewCode())
+}
+
+func referUnder(ctx context.Context, backend cases.Backend, request ReferRequest, code string) (made referral.Made, _ error) {
 	if err := request.check(); err != nil {
 		return made, err
 	}
@@ -200,9 +205,9 @@ func Refer(ctx context.Context, backend cases.Backend, request ReferRequest) (ma
 	if site.incomplete {
 		cover.Lacks = []string{referral.LacksRecords}
 	}
-	contents, err := referral.Gather(site.Site, signer.Site, patient, cover)
+	contents, err := referral.Gather(site.Site, signer.Site, patient, cover, nil)
 	if err == nil {
-		made, err = referral.Seal(contents, signer)
+		made, err = referral.SealUnder(code, contents, signer)
 	}
 	if err == nil {
 		chart := event.Entity{Type: record.PatientType, Key: made.Wristband}
@@ -237,8 +242,15 @@ func Admit(ctx context.Context, backend cases.Backend, request AdmitRequest) (ad
 	}
 	_, siteKey, _ := site.view.Signer()
 	knows := func(wristband string) bool { return site.known[wristband] }
-	admitted.Intake, err = referral.Plan(referral.Receiver{Site: site.Site, Key: siteKey, Knows: knows, Now: site.view.Now.UnixMilli()}, contents)
+	admitted.Intake, err = referral.Plan(referral.Receiver{Site: site.Site, Key: siteKey, Knows: knows, Now: site.view.Now.UnixMilli(), Answers: request.Answers}, contents)
 	english.Fill(&admitted)
+	if err == nil && len(admitted.Questions) > 0 { // each says who is on a chart, and what they are allergic to
+		err = backend.Do(ctx, func(s *server.Server) {
+			for _, shown := range admitted.Questions {
+				s.LogAccess(access.OpenedChart, event.Entity{Type: record.PatientType, Key: shown.Wristband}, "beside a referral")
+			}
+		})
+	}
 	if err != nil || request.DryRun {
 		return admitted, badIfRefused(err)
 	}

@@ -83,8 +83,8 @@ func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {
 		}
 		return fmt.Errorf("the history is not complete (%s); add --partial to count what there is", Describe(st))
 	}
-	if mirror, is := AsMirror(h.backend); is {
-		report, err = ReportFromMirror(r.Context(), mirror, options.Day)
+	if _, is := AsMirror(h.backend); is {
+		report, err = ReportFromMirror(r.Context(), h.backend, options.Day)
 		return report, cmp.Or(err, refuse(report.Standing))
 	}
 	view, err := cases.Look(r.Context(), h.backend)
@@ -110,7 +110,7 @@ func DescribeReport(report cases.Report) string {
 	if n := len(report.Standing.Except); n > 0 {
 		line += fmt.Sprintf("; exceptions: %d", n)
 	}
-	if report.Standing.State != server.Whole || len(report.Standing.Except) > 0 {
+	if report.Standing.State != server.Whole || report.Standing.ExceptsRecords() {
 		line += "; counts may be too low"
 	}
 	if !report.Ended {

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"net/http"
 
-	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/cases"
 )
@@ -40,6 +38,10 @@ func (h handlers) table() []route {
 		revokeCommand.row(audit.Changes, h.revoke),
 		retireCommand.row(audit.Changes, h.retire),
 		revokeServerCommand.row(audit.Changes, h.revokeServer),
+		nameServerCommand.row(audit.Changes, h.nameServer),
+		siteLossCommand.row(audit.Nothing, h.siteLoss),
+		lossStepCommand.row(audit.Changes, h.lossStep),
+		lossReportCommand.row(audit.List, h.lossReport),
 		pollKitCommand.row(audit.Nothing, h.pollKit),
 		issueKitCommand.row(audit.Changes, h.issueKit),
 		finishKitCommand.row(audit.Changes, h.finishKitChange),
@@ -49,11 +51,14 @@ func (h handlers) table() []route {
 		awaitSafeCommand.row(audit.Nothing, h.awaitSafe),
 		tokensCommand.row(audit.Nothing, h.tokens),
 		shareTokensCommand.row(audit.Changes, h.shareTokens),
+		unheardCommand.row(audit.Nothing, h.unheard),
 		writeOffCommand.row(audit.Changes, h.writeOff),
 		settingCommand.row(audit.Nothing, h.setting),
 		setCommand.row(audit.Changes, h.set),
 		languageCommand.row(audit.Nothing, h.language),
 		setLanguageCommand.row(audit.Changes, h.setLanguage),
+		formsCommand.row(audit.Nothing, h.forms),
+		setFormsCommand.row(audit.Changes, h.setForms),
 		rehearseCommand.row(audit.Nothing, h.rehearse),
 		forReviewCommand.row(audit.List, h.forReview),
 		acceptCommand.row(audit.Changes, h.accept),
@@ -64,6 +69,8 @@ func (h handlers) table() []route {
 		referCommand.row(audit.Itself, h.refer),
 		admitCommand.row(audit.List, h.admit),
 		patientListCommand.row(audit.List, h.importPatients),
+		mirrorAddressesCommand.row(audit.Changes, h.setMirrorAddresses),
+		{evacuatePath, audit.List, h.evacuate},
 		{reportPath, audit.List, h.report},
 		{missingPath, audit.List, h.missing},
 		{chartPath, audit.Itself, h.chart},
@@ -82,12 +89,12 @@ func routes(dir string, backend Backend, index *cases.Index) *http.ServeMux {
 	return mux
 }
 
-// logged holds a command to its rule. A mirror or a spare can add nothing to the site's log.
+// logged holds a command to its rule. A spare can add nothing to the site's log.
 func (h handlers) logged(row route) http.HandlerFunc {
 	action, logs := row.logs.OnArrival()
 	return func(w http.ResponseWriter, r *http.Request) {
-		if logs && !h.backend.Role().Mirror {
-			err := h.backend.Peek(r.Context(), func(s *server.Server) { s.LogReading(action, event.Entity{}, row.path[1:]) })
+		if logs {
+			err := LogArrival(r.Context(), h.backend, action, row.path[1:])
 			if err != nil && !errors.Is(err, serverhost.ErrSpare) {
 				http.Error(w, err.Error(), http.StatusConflict)
 				return

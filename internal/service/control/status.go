@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -66,6 +68,9 @@ func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 	})
 	status.Role = backend.Role()
 	status.Rehearsals = rehearsalsOf(backend)
+	for i, m := range status.Mirrors {
+		status.Mirrors[i].Spare = slices.Contains(status.Role.SpareKeys, m.Key)
+	}
 	locked := errors.Is(err, serverhost.ErrLocked)
 	if locked && status.Role.Standby == nil { // like a blank server, it has nothing to show until a phone comes
 		status.State = server.Rebuilding
@@ -81,6 +86,9 @@ func StatusOf(ctx context.Context, backend Backend) (Status, error) {
 		status.State = Spare
 		status.Unheard = []string{}
 		err = nil
+		if host, running := backend.(*serverhost.Host); running && status.Role.Mirror && status.Role.DiskError == "" { // a disk may hang
+			err = host.WithRoster(ctx, func(r *roster.Roster, _ time.Time) { status.Zone = r.Setting(roster.SettingZone) })
+		}
 		if status.Role.Copy != nil {
 			status.Events = status.Role.Copy.Entries
 		}

@@ -10,6 +10,8 @@ import (
 	"lifeboat/internal/clinic/daily"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/earlywarning"
+	"lifeboat/internal/clinic/labs"
+	"lifeboat/internal/clinic/ordersets"
 	"lifeboat/internal/clinic/surge"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/roster"
@@ -34,17 +36,38 @@ func ReadTable(setting string, file []byte) (table string, err error) {
 	switch setting {
 	case roster.SettingDrugs:
 		table = words.PlainDigits(table) // or an amount could pass for a name
-		_, err = drugs.ParseTable(table, "")
+		err = drugs.CheckSiteTable(table)
 	case roster.SettingDrugClasses:
 		err = checkDrugClasses(table)
 	case roster.SettingScores:
 		_, err = earlywarning.ParseTable(table)
 	case roster.SettingBeds:
 		_, err = surge.ParseBeds(table)
+	case roster.SettingTests:
+		_, err = labs.ParseTable(table)
+	case roster.SettingOrderSets:
+		err = checkOrderSets(table)
 	case roster.SettingReportItems:
 		_, err = daily.ParseItems(table)
 	}
 	return table, english.Error(err)
+}
+
+// checkOrderSets also refuses a set that has one drug under two names, since a form checks no line against another.
+func checkOrderSets(table string) error {
+	lines, err := ordersets.ParseTable(table)
+	known, errKnown := drugs.ParseTable("", "")
+	if err = errors.Join(err, errKnown); err != nil {
+		return err
+	}
+	for i, line := range lines {
+		for _, earlier := range lines[:i] {
+			if earlier.Set == line.Set && known.SameDrug(earlier.Drug, line.Drug) {
+				return fmt.Errorf("the set %.40q has both %.40q and %.40q, which are one drug", line.Set, earlier.Drug, line.Drug)
+			}
+		}
+	}
+	return nil
 }
 
 // otherDivider would make one name of two drugs, which no allergy would match.

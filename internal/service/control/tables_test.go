@@ -66,3 +66,12 @@ func TestAClassWhoseDrugsWouldRunTogetherIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASetWithOneDrugUnderTwoNamesIsRefused(t *testing.T) {
+	for pair, refused := range map[[2]string]bool{{"morphine", "morphine sulfate"}: true, {"Panadol", "paracetamol"}: true, {"morphine", "paracetamol"}: false} {
+		_, err := control.ReadTable("order-sets", fmt.Appendf(nil, "A | %s | | IV | now\nA | %s | | IV | now", pair[0], pair[1]))
+		if (err != nil) != refused {
+			t.Errorf("%v: %v", pair, err)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -59,6 +60,51 @@ func eachMessageInSource(t *testing.T, visit func(code string, names []string)) 
 	}
 }
 
+// labelsOf gives every key that a descriptor names, or that is made of its options and routes.
+func labelsOf(d *kinds.Descriptor) (labels []kinds.Label) {
+	for _, f := range d.Fields {
+		labels = append(labels, f.Label, f.Said)
+		for _, option := range f.Options {
+			if f.Terms != "" {
+				labels = append(labels, kinds.Label("term."+f.Terms+"."+option))
+			}
+			if f.OptionLabels != "" {
+				labels = append(labels, kinds.Label(f.OptionLabels+option))
+			}
+		}
+		if f.Balance != nil {
+			labels = append(labels, kinds.Label("term.fluid."+f.Balance.Route))
+		}
+	}
+	if d.Form != nil {
+		labels = append(labels, d.Form.Title, d.Form.Button)
+		for _, row := range d.Form.Rows {
+			labels = append(labels, row.Heading, row.Hint)
+		}
+	}
+	if d.List != nil {
+		labels = append(labels, d.List.Heading, d.List.Since, d.List.Until, d.List.Close, d.List.Closed)
+	}
+	if d.Line != nil {
+		labels = append(labels, d.Line.Title, d.Line.Addendum, d.Line.Empty)
+		for _, part := range d.Line.Parts {
+			labels = append(labels, part.Name, part.Say)
+		}
+	}
+	return slices.DeleteFunc(labels, func(label kinds.Label) bool { return label == "" })
+}
+
+func TestAKindHasANounOnlyIfTheCatalogueHasOne(t *testing.T) {
+	for _, d := range kinds.All {
+		for _, code := range []string{"kind.one", "kind.many"} {
+			worded := english.Of(phrase.Coded(code, "value", d.Kind)) != english.Of(phrase.Coded(code, "value", "other"))
+			if worded != (d.Noun > 0) {
+				t.Errorf("%s has the noun %d, and %s words it: %t", d.Kind, d.Noun, code, worded)
+			}
+		}
+	}
+}
+
 func TestTheCatalogueHasExactlyTheMessagesThatTheEngineMakes(t *testing.T) {
 	var catalogue map[string]string
 	if err := json.Unmarshal(languages.Files()["en.json"], &catalogue); err != nil {
@@ -79,6 +125,14 @@ func TestTheCatalogueHasExactlyTheMessagesThatTheEngineMakes(t *testing.T) {
 			t.Errorf("the engine gives %q the values %q, and the catalogue has %q", code, names, message)
 		}
 	})
+	for _, d := range kinds.All {
+		for _, label := range labelsOf(d) {
+			if catalogue[string(label)] == "" {
+				t.Errorf("the descriptor of %s has the label %q, which the catalogue lacks", d.Kind, label)
+			}
+			used[strings.TrimPrefix(string(label), phrase.Area)] = true
+		}
+	}
 	for key := range catalogue {
 		if code, ours := strings.CutPrefix(key, phrase.Area); ours && !used[code] {
 			t.Errorf("the engine never says %q", key)

@@ -103,9 +103,14 @@ func (d drawn) checkPatientList() {
 
 func (d drawn) checkCSV() {
 	rows := d.table("csv", "id")
+	summaries := map[string]clinic.Summary{} // each takes a fold
 	for key, p := range d.charts {
 		for _, r := range p.Timeline {
-			if first, _ := d.site.Summary(r.Key(record.PatientType)); first.Key == key || first.MergedInto == key {
+			wristband := r.Key(record.PatientType)
+			if _, folded := summaries[wristband]; !folded {
+				summaries[wristband], _ = d.site.Summary(wristband)
+			}
+			if first := summaries[wristband]; first.Key == key || first.MergedInto == key {
 				row := rows[r.ID.String()]
 				d.same("the row of "+english.Of(clinic.Describe(r)), []string{row["patient"], row["struck"]}, []string{key, fmt.Sprint(r.Struck)})
 			}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
@@ -32,7 +33,7 @@ func (d doubt) ofRow() string {
 
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
-	"patient", "unit",
+	"patient", "unit", "file",
 }
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
@@ -49,14 +50,15 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		for _, entity := range e.Entities[1:] {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
-		by := r.Field("by")
+		by, file := r.Field("by"), fileOf(e)
 		label := standing.label() + charts.doubtOf(e).ofRow()
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
 			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), string(e.Body), label,
+			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
 			instant(drugs.At(r)), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
+			file.name,
 		)
 	}
 	encode := func(b []byte, e *event.Entry) []byte {
@@ -70,10 +72,33 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 	})
 }
 
+// longestCell is the most that a spreadsheet's cell holds, in UTF-16 units. Excel spills any more into rows of its own.
+const longestCell = 32_767
+
+func fitsCell[T string | []byte](text T) bool {
+	return len(text) <= longestCell || len(text) <= 3*longestCell && len(utf16.Encode([]rune(string(text)))) <= longestCell
+}
+
+// bodyCell gives a body or, if that is too long, valid JSON with only the start of each long field.
+func bodyCell(body []byte) string {
+	if fitsCell(body) {
+		return string(body)
+	}
+	if light := lightened(body); fitsCell(light) {
+		return string(light)
+	}
+	return "{}"
+}
+
 // rowBuffers saves encoding/csv from making a buffer for each row.
 var rowBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
 
 func appendRow(b []byte, cells ...string) []byte {
+	for i, cell := range cells {
+		if !fitsCell(cell) {
+			cells[i] = string([]rune(cell[:min(len(cell), 4*longestCell)])[:longestCell/2-1]) + "…"
+		}
+	}
 	text := bytes.NewBuffer(b)
 	buffer := rowBuffers.Get().(*bufio.Writer)
 	defer rowBuffers.Put(buffer)

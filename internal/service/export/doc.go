@@ -11,6 +11,10 @@
 //   - `triage`: `Observation`.
 //   - `vitals`: An `Observation` of the vital signs panel, with the event's id, and GCS and pain as components. Each sign is
 //     an `Observation` in its `hasMember`, as R4's vital signs profiles require.
+//   - `lab_panel`: An `Observation` with the event's id, and one in its `hasMember` for each test. Another system's result is an
+//     `Observation`, and a `DocumentReference` with its whole body.
+//   - `fluid_balance`: An `Observation`, with a component for each amount.
+//   - `picture`: A `DocumentReference` whose attachment is the image. It has the patient and the status of the `photo` that names it.
 //   - `allergy`: `AllergyIntolerance`. One that came as FHIR keeps its statuses, as an order, a dose and an operation do.
 //   - `drug_order`, `drug_dose`: `MedicationRequest`, `MedicationAdministration`. An order's interval, period, need, daily
 //     maximum and rate are in its `dosageInstruction`. One for one dose has a `count` of 1, is `completed` once it is given,

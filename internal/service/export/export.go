@@ -54,6 +54,8 @@ func ParseFormat(name string) (Format, error) {
 		return Format{MediaType: "application/jsonl", Extension: "archive.jsonl", write: writeArchive}, nil
 	case "csv":
 		return Format{MediaType: "text/csv; charset=utf-8", Extension: "csv", write: writeCSV}, nil
+	case "csv-zip":
+		return Format{MediaType: "application/zip", Extension: "csv.zip", write: writeCSVZip}, nil
 	case "patients":
 		return Format{MediaType: "text/csv; charset=utf-8", Extension: "patients.csv", write: writePatients}, nil
 	case "fhir":
@@ -61,7 +63,7 @@ func ParseFormat(name string) (Format, error) {
 	case "fhir-zip":
 		return Format{MediaType: "application/zip", Extension: "fhir.zip", spooled: writeFHIRZip}, nil
 	}
-	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv, fhir, fhir-zip or patients", name)
+	return Format{}, fmt.Errorf("%q is not an export format; use jsonl, archive, csv, csv-zip, fhir, fhir-zip or patients", name)
 }
 
 // Write writes the whole history. CSV and FHIR hold the standing; with JSON Lines the caller must report it.

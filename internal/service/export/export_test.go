@@ -47,6 +47,31 @@ func story() *clinictest.Story {
 	s.Write(2, "P-2", "vitals", `{"systolic":90,"resp":22,"spo2":91,"gcs":14,"pain":2.5}`)
 	s.Write(2, "P-2", "vitals", `{"gcs":15}`)
 	s.Write(1, "P-2", "drug_order", `{"drug":"cefazolin","every_h":"q8h"}`)
+	s.Write(1, "P-2", "lab_panel", `{"hb":"5.1 g/dl","wbc":12,"malaria":"negative","result":"<5"}`)
+	s.Write(1, "P-2", "lab_panel", `{}`)
+	s.Write(1, "P-2", "fluid_balance", `{"iv_ml":500,"urine_ml":"a little"}`)
+	s.Write(0, "P-2", "lab", `{"test":"INR","value":2.1}`)
+	s.Write(0, "P-2", "lab", `{"resourceType":"Observation","status":"preliminary","category":[{}],"code":{"coding":[{"code":" "}]},"component":[{"valueInteger":1}]}`)
+	s.Write(1, "k", "picture", `{"patient":"P-2","jpeg":"/9j/"}`)
+	s.Entries[len(s.Entries)-1].Entities[0].Type = "picture"
+	s.Write(1, "P-2", "photo", `{"picture":"k","text":"Left thigh"}`)
+	s.Write(1, "P-2", "problem", `{"text":"Haemothorax","region":"chest","side":"left"}`)
+	s.Write(1, "P-2", "problem", `{"closes":%q}`, s.Write(1, "P-2", "problem", `{"text":"Shock"}`))
+	s.Write(1, "P-2", "correction", `{"target":%q}`, s.Write(1, "P-2", "problem", `{"text":"Burn"}`))
+	s.Write(1, "P-2", "device", `{"device":"chest_drain","text":"32 Fr","side":"left"}`)
+	s.Write(1, "P-2", "device", `{"closes":%q}`, s.Write(1, "P-2", "device", `{"device":"cannula"}`))
+	s.Write(1, "P-2", "site_form", `{"form":"cholera","version":"2","title":"Cholera round","by":"Li","item":[`+
+		`{"linkId":"out","text":"Losses","item":[{"linkId":"stools","text":"Stools","answer":[{"valueInteger":4}]}]},`+
+		`{"linkId":"ors","text":"ORS","unit":"ml","answer":[{"valueQuantity":{"value":500,"unit":"ml","system":"http://unitsofmeasure.org","code":"mL"}}]},`+
+		`{"linkId":"plan","text":"Plan","type":"choice","answer":[{"valueCoding":{"code":"B","display":"Plan B"}},{"valueString":"Zinc"}]},`+
+		`{"linkId":"alert","text":"Alert","answer":[{"valueBoolean":false}]},`+
+		`{"linkId":"next","text":"Next","answer":[{"valueDateTime":"2026-03-01T06:00:00.000Z"},{"valueDate":"2026-03-02"},{"valueTime":"06:30:00"}]}]}`)
+	s.Write(0, "P-2", "site_form_column", `{"form":"a b","url":"not one","version":"1 2","item":[{"linkId":" ","item":[7],"answer":[`+
+		`{"valueInteger":1.5},{"valueDecimal":"lots"},{"valueDate":"spring"},{"valueTime":"6:30:00"},{"valueDateTime":0},{},{"valueCoding":{"code":"a  b"}},`+
+		`{"valueQuantity":{"value":1,"code":"mL"}},{"valueAttachment":{"url":"x"}}]},null]}`)
+	s.Write(1, "P-2", "lab_panel", `{"results":{"pH":"7.02","Ionised calcium":"0.7 mmol/L"},"critical":["pH"]}`)
+	s.Write(1, "P-2", "xray_report", `{"study":"Chest X-ray","report":"Lung up"}`)
+	s.Write(0, "P-2", "xray_report", `{}`)
 	return s
 }
 
@@ -95,7 +120,7 @@ func TestCSVRunsNoFormulaAndCarriesItsStanding(t *testing.T) {
 				t.Errorf("row %d has the formula %q", i+1, cell)
 			}
 		}
-		if row[10] != string(story().Entries[i].Body) || row[11] != "gaps (may be incomplete)" || (row[9] == "true") != (i == 6) {
+		if row[10] != string(story().Entries[i].Body) || row[11] != "gaps (may be incomplete)" || (row[9] == "true") != (i == 6 || i == 33) {
 			t.Errorf("row %d ends %q", i+1, row[9:])
 		}
 	}

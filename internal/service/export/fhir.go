@@ -37,7 +37,11 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 			r.Author = src.Author(r.ID)
 			var resources []object
 			r.Closely(func() {
-				resources = eventResources(r, chart, charts.unitsOf(r))
+				if image := imageOf(e); image.File != nil {
+					resources = []object{picture(r, chart, image, charts.subjects[e].photo)}
+				} else {
+					resources = eventResources(r, chart, charts.unitsOf(r))
+				}
 				resources = append(resources, provenance(r, resources))
 			})
 			meta := metas[charts.doubtOf(e)]

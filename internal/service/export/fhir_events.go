@@ -7,8 +7,9 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/flowsheet"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/service/english"
 )
 
@@ -16,18 +17,18 @@ import (
 // The units are the keys of the bags that it names.
 func eventResources(r *record.Record, chart *notes, units []string) []object {
 	switch patient := r.Key(record.PatientType) != ""; {
-	case patient && r.Kind == record.KindTriage:
-		return []object{triage(r, chart)}
-	case patient && r.Kind == record.KindVitals:
-		return vitals(r, chart)
+	case patient && r.Descriptor().FHIR.Shape != "" && hasItsShape(r):
+		return shaped(r, r.Descriptor(), chart, units)
+	case patient && r.Answered():
+		return []object{questionnaireResponse(r, chart)}
 	case patient && r.Kind == record.KindAllergy:
 		return []object{allergy(r, chart, r.ID.String(), drugs.ReadAllergy(r))}
 	case isOrder(r):
 		return []object{order(r, chart)}
 	case patient && r.Kind == record.KindDose:
 		return []object{dose(r, chart)}
-	case patient && (isOperation(r) || r.Kind == record.KindTransfusion):
-		return []object{procedure(r, chart, bloodProducts(units))}
+	case patient && flowsheet.IsResult(r): // its body may have more than the observation has a place for
+		return []object{otherResult(r, chart), document(r, chart, bloodProducts(units))}
 	}
 	resources := []object{document(r, chart, bloodProducts(units))}
 	if r.Key(record.PatientType) != "" {
@@ -40,8 +41,7 @@ func eventResources(r *record.Record, chart *notes, units []string) []object {
 
 // status gives a resource's status, unless its record is struck.
 func status(r *record.Record, standing string) member {
-	withdraws := []string{record.KindOrder, record.KindDose, record.KindSurgery, record.KindTransfusion}
-	if r.Struck || slices.Contains(withdraws, r.Kind) && r.EnteredInError() {
+	if r.Struck || r.Descriptor().Is(kinds.Withdrawable) && r.EnteredInError() {
 		return member{"status", "entered-in-error"}
 	}
 	return member{"status", standing}
@@ -64,28 +64,21 @@ func (n *notes) subject(r *record.Record) member {
 }
 
 // note carries the chart's own line, which has the fields that the resource has no place for.
-func note(r *record.Record) member {
-	return member{"note", list{concept(english.Of(clinic.Describe(r)))}}
-}
+func note(r *record.Record) member { return member{"note", list{concept(lineOf(r))}} }
 
-func triage(r *record.Record, chart *notes) object {
-	t := stays.TriageOf(r)
-	return resource("Observation", r.ID.String(), object{
-		status(r, "final"), chart.subject(r), note(r),
-		{"code", concept("Triage category")},
-		{"effectiveDateTime", instant(t.Time)},
-		{"method", concept(t.Scheme)},
-		{"valueCodeableConcept", concept(t.Category)},
-	})
-}
+func lineOf(r *record.Record) string { return english.Of(clinic.Describe(r)) }
 
 func allergy(r *record.Record, chart *notes, id string, a drugs.Allergy) object {
 	clinical, verification := allergyStatus(r)
+	code := concept(a.Substance)
+	if a.IsUnasked() { // which must not pass for a substance, or for a denial
+		code = append(code, member{"coding", list{coding("http://snomed.info/sct", "1631000175102", "Patient not asked")}})
+	}
 	return resource("AllergyIntolerance", id, object{
 		{"patient", chart.subject(r).value},
 		note(r),
 		{"recordedDate", instant(r.At())},
-		{"code", concept(a.Substance)},
+		{"code", code},
 		{"reaction", list{object{{"manifestation", list{concept(a.Reaction)}}}}},
 		{"clinicalStatus", when(clinical != "", coded(hl7+"allergyintolerance-clinical", clinical))},
 		{"verificationStatus", when(verification != "", coded(hl7+"allergyintolerance-verification", verification))},
@@ -111,31 +104,6 @@ func allergyStatus(r *record.Record) (clinical, verification string) {
 	return "inactive", verification
 }
 
-// isOperation is false of an addendum, which as a Procedure would count as a second operation.
-func isOperation(r *record.Record) bool {
-	return r.Kind == record.KindSurgery && r.Field("addendum_to") == ""
-}
-
-// procedure has each unit in an extension, since R4's usedReference cannot point to one.
-func procedure(r *record.Record, chart *notes, units list) object {
-	var extensions list
-	for _, unit := range units {
-		extensions = append(extensions, object{{"url", ownSystem + "blood-product"}, {"valueReference", unit}})
-	}
-	start, started := r.Moment("start")
-	performed := member{"performedDateTime", instant(cmp.Or(start, r.At()))}
-	if end, ended := r.Moment("end"); started && ended && start <= end {
-		performed = member{"performedPeriod", object{{"start", instant(start)}, {"end", instant(end)}}}
-	}
-	return resource("Procedure", r.ID.String(), object{
-		status(r, statusAmong(r, statusAmong(r, "completed", unfinished...), "preparation", "not-done")), chart.subject(r), note(r), performed,
-		{"code", concept(cmp.Or(clinic.ProcedureOf(r), r.Kind))},
-		{"reasonCode", list{concept(r.Field("indication"))}},
-		{"bodySite", list{concept(r.Field("side"))}},
-		{"extension", extensions},
-	})
-}
-
 func bloodProducts(keys []string) (references list) {
 	for _, key := range keys {
 		references = append(references, reference("BiologicallyDerivedProduct", key))
@@ -148,10 +116,31 @@ func document(r *record.Record, chart *notes, units list) object {
 	attachment := object{{"contentType", "application/json"}, {"data", []byte(r.Body)}, {"title", first.Type + " " + first.Key}}
 	return resource("DocumentReference", r.ID.String(), object{
 		status(r, "current"), chart.subject(r),
+		{"identifier", list{when(r.Kind == record.KindPhoto, pictureID(r.Field(record.KindPicture)))}},
 		{"type", concept(r.Kind)},
 		{"date", instant(r.Time)},
 		{"description", english.Of(clinic.Describe(r))},
 		{"content", list{object{{"attachment", attachment}}}},
 		{"context", object{{"related", units}}},
+	})
+}
+
+// pictureID is shared by a picture's document and its photo's.
+func pictureID(key string) any {
+	return when(key != "", object{{"system", ownSystem + record.KindPicture}, {"value", key}})
+}
+
+// picture gives a document whose attachment is the image. It has the words and the time of its photo, which may be nil.
+func picture(r *record.Record, chart *notes, image record.Image, photo *record.Record) object {
+	taken := cmp.Or(photo, r)
+	attachment := object{{"contentType", image.MediaType}, {"data", image.File}, {"size", len(image.File)}, {"title", taken.Field("text")}, {"creation", instant(taken.At())}}
+	return resource("DocumentReference", r.ID.String(), object{
+		status(r, "current"), chart.subject(r),
+		{"identifier", list{pictureID(r.Entities[0].Key)}},
+		{"type", concept(record.KindPicture)},
+		{"date", instant(r.Time)},
+		{"description", english.Of(clinic.Describe(taken))},
+		{"content", list{object{{"attachment", attachment}}}},
+		{"context", when(photo != nil, object{{"related", list{object{{"reference", "DocumentReference/" + taken.ID.String()}}}}})},
 	})
 }

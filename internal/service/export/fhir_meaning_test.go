@@ -41,10 +41,10 @@ func TestFHIRFilesEveryRecordUnderThePatientWhoStays(t *testing.T) {
 func TestAFHIROrderEndsWithItsFirstDoseOnlyIfItIsForOne(t *testing.T) {
 	for dosage, want := range map[string]string{
 		`{"text":"1 g, once"},{"timing":{"repeat":{"period":8}}}`:              "active",
-		`{"timing":{"code":{"coding":[{"code":"BID"}]}}}`:                      "active",
+		`{"timing":{"code":{"coding":[{"code":"BED"}]}}}`:                      "active",
 		`{"timing":{"event":["2026-03-01T02:00:00Z","2026-03-02T02:00:00Z"]}}`: "active",
 		`{"asNeededBoolean":true}`:                                             "active",
-		`{"text":"1 g twice a day"}`:                                           "active",
+		`{"text":"1 g twice a week"}`:                                          "active",
 		`{"text":"1 g"}`:                                                       "completed",
 		`{"timing":{"repeat":{"count":1}}}`:                                    "completed",
 		`{"timing":{"event":["2026-03-01T02:00:00Z"]}}`:                        "completed",

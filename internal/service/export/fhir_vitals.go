@@ -48,7 +48,7 @@ func vitals(r *record.Record, chart *notes) []object {
 		members = append(members, observation(".bp", category, member{"code", bloodPressure}, parts))
 	}
 	if len(members) == 0 { // a panel must have one
-		return []object{observation("", member{"code", concept("Vital signs")}, components(r, scores), note(r))}
+		return []object{observation("", member{"code", concept(r.Descriptor().FHIR.Title)}, components(r, scores), note(r))}
 	}
 	whole := observation("", category, member{"code", panel}, member{"hasMember", addresses(members)}, components(r, scores), note(r))
 	return append([]object{whole}, members...)

@@ -20,8 +20,7 @@ const streamedType = "Observation"
 
 // writeFHIRZip writes a zip with one NDJSON file for each type of resource, as FHIR's bulk import wants.
 func writeFHIRZip(w io.Writer, src Source, standing Standing, scratch string) (err error) {
-	files := &typeFiles{zip: zip.NewWriter(w), scratch: scratch, byType: map[string]io.Writer{}, spools: map[string]*spool.Spool{}}
-	files.zip.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
+	files := &typeFiles{zip: newZip(w), scratch: scratch, byType: map[string]io.Writer{}, spools: map[string]*spool.Spool{}}
 	defer func() {
 		for _, s := range files.spools {
 			err = errors.Join(err, s.Discard())
@@ -82,5 +81,15 @@ func (t *typeFiles) fileOf(resourceType string) (io.Writer, error) {
 }
 
 func (t *typeFiles) create(resourceType string) (io.Writer, error) {
-	return t.zip.CreateHeader(&zip.FileHeader{Name: resourceType + ".ndjson", Method: zip.Deflate, Modified: time.Now()})
+	return createInZip(t.zip, resourceType+".ndjson")
+}
+
+func newZip(w io.Writer) *zip.Writer {
+	files := zip.NewWriter(w)
+	files.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
+	return files
+}
+
+func createInZip(files *zip.Writer, name string) (io.Writer, error) {
+	return files.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Now()})
 }

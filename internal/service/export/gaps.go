@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -20,6 +20,7 @@ const (
 	mostRanges  = 200
 	mostKeptOut = 100
 	mostNotices = 40
+	mostSpells  = 40
 	// MostNamedWrites bounds the writes in each list of ranges.
 	MostNamedWrites = 1 << 20
 )
@@ -34,12 +35,23 @@ type Gaps struct {
 	Writes [][2]event.ID `json:"missing_writes"`
 	// FormerWrites is the same for the made-up terms in Inherited.
 	FormerWrites []StoodFor `json:"former_missing_writes"`
+	// Unused is positions that hold no record, and are no gaps. If they are many, the next lines have the rest.
+	Unused [][2]event.Position `json:"unused_positions"`
+	// Spells is when records may have been lost with no trace.
+	Spells []Spell `json:"blind_spells"`
 	// These are a roster.KeptOut.
 	Void     [][2]event.Position `json:"void_positions"`
 	Held     [][2]event.ID       `json:"held_writes"`
 	Rejected [][2]event.ID       `json:"rejected_writes"`
 	Notices  []roster.Notice     `json:"revocations"`
 	Phones   []string            `json:"revoked_phones"`
+}
+
+// A Spell is a roster.BlindSpell, with its term as that term's first position.
+type Spell struct {
+	Before event.Position `json:"before"`
+	Until  int64          `json:"until"`
+	Phones int            `json:"phones"`
 }
 
 // StoodFor is the writes that a made-up term stands for.
@@ -58,6 +70,9 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 	for _, phone := range tail(omitted.Phones, mostKeptOut) {
 		g.Phones = append(g.Phones, fmt.Sprintf("%08x", uint32(phone)))
 	}
+	for _, spell := range tail(omitted.BlindSpells, mostSpells) {
+		g.Spells = append(g.Spells, Spell{event.Position{Term: spell.Before, Seq: 1}, spell.Until, spell.Phones})
+	}
 	g.FormerWrites = stoodFor(g.Inherited, omitted.FormerLacked, mostRanges-len(g.Writes))
 	if len(omitted.Lacked) > 0 {
 		sum := event.Digest(pack.Encode(omitted.Lacked)) // so that other writes have another term
@@ -67,7 +82,19 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 	for _, span := range tail(omitted.Void, roster.MostVoidNamed) {
 		g.Void = append(g.Void, [2]event.Position{span.First(), span.Last()})
 	}
+	for _, span := range omitted.Unused {
+		g.Unused = append(g.Unused, [2]event.Position{span.First(), span.Last()})
+	}
 	return g
+}
+
+// OnLine is the part that goes on the nth line of a file, from 0.
+func (g Gaps) OnLine(n int) (part Gaps) {
+	if n == 0 {
+		part = g
+	}
+	part.Unused = g.Unused[min(n*mostKeptOut, len(g.Unused)):min((n+1)*mostKeptOut, len(g.Unused))]
+	return part
 }
 
 // stoodFor names as many ranges as there is room for. A term takes the room of one.
@@ -106,6 +133,8 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
+	b = appendPairs(b, "unused_positions", g.Unused, jsontext.AppendPosition)
+	b = appendList(b, "blind_spells", g.Spells, appendJSON)
 	b = appendPairs(b, "void_positions", g.Void, jsontext.AppendPosition)
 	b = appendList(b, "revocations", g.Notices, appendJSON)
 	b = appendList(b, "revoked_phones", g.Phones, jsontext.AppendString)

@@ -41,6 +41,7 @@ type guide struct {
 	fold     func(clinic.Site, event.Entity) (*notes, error)
 	standIn  func(event.Entity) []object // the heads of a chart that is unfolded, in a format that has heads
 	byEntity map[event.Entity]*notes
+	subjects map[*event.Entry]subject // of this stretch's pictures
 	size     int
 	room     int
 	stretch  int
@@ -57,18 +58,32 @@ func newGuide(src Source, kinds []string, fold func(clinic.Site, event.Entity) (
 func (g *guide) prepare(entries []*event.Entry) (heads map[*event.Entry][]object, _ error) {
 	g.forget()
 	g.stretch++
-	heads = map[*event.Entry][]object{}
+	heads, g.subjects = map[*event.Entry][]object{}, map[*event.Entry]subject{}
+	use := func(e *event.Entry, n *notes) {
+		n.usedIn = g.stretch
+		if n.heads != nil {
+			heads[e] = append(heads[e], n.heads...)
+			n.heads = nil
+		}
+	}
 	for _, e := range entries {
 		for _, entity := range e.Entities {
 			n, err := g.learn(entity)
 			if err != nil {
 				return nil, err
 			}
-			n.usedIn = g.stretch
-			if n.heads != nil {
-				heads[e] = append(heads[e], n.heads...)
-				n.heads = nil
-			}
+			use(e, n)
+		}
+		if !isPicture(e) {
+			continue
+		}
+		s, err := g.findSubject(e)
+		if err != nil {
+			return nil, err
+		}
+		if s.chart != nil {
+			use(e, s.chart)
+			g.subjects[e] = s
 		}
 	}
 	return heads, nil
@@ -121,16 +136,24 @@ func (g *guide) forget() {
 	maps.DeleteFunc(g.byEntity, func(_ event.Entity, n *notes) bool { return !held[n] })
 }
 
-// record gives an entry as its chart has it, and that chart's notes.
+// record gives an entry as its chart has it, and that chart's notes. A picture is its patient's, and is struck with its photo.
 func (g *guide) record(e *event.Entry) (*record.Record, *notes) {
 	n := g.byEntity[clinic.Home(e)]
-	return n.Record(e), n
+	r := n.Record(e)
+	if s, known := g.subjects[e]; known {
+		r.RefileTo(s.key)
+		r.Struck, n = r.Struck || s.photo != nil && s.photo.Struck, s.chart
+	}
+	return r, n
 }
 
 // doubtOf gives the first doubt of an entry's charts.
 func (g *guide) doubtOf(e *event.Entry) (why doubt) {
 	for _, entity := range e.Entities {
 		why = cmp.Or(why, g.byEntity[entity].doubt)
+	}
+	if s, known := g.subjects[e]; known {
+		why = cmp.Or(why, s.chart.doubt)
 	}
 	return why
 }

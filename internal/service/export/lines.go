@@ -18,18 +18,20 @@ func writeLines(w io.Writer, src Source, standing Standing) error {
 
 func writeOpenedLines(w io.Writer, src Source, standing Standing, keys []roster.NoteKey) error {
 	authorOf := Authors(src)
-	var first *event.Entry
-	encode := func(b []byte, e *event.Entry) []byte {
-		if b = AddOpened(AppendLine(b, e, authorOf(e.ID)), &e.Event, keys); e == first {
-			return standing.Gaps.AddTo(b)
-		}
-		return b
-	}
+	lines := 0
 	return writeAll(w, src, func(stretch []*event.Entry) (encoder, error) {
-		if first == nil && len(stretch) > 0 {
-			first = stretch[0]
+		gaps := map[*event.Entry]Gaps{}
+		for i := 0; i < len(stretch) && (lines+i == 0 || len(standing.Gaps.OnLine(lines+i).Unused) > 0); i++ {
+			gaps[stretch[i]] = standing.Gaps.OnLine(lines + i)
 		}
-		return encode, nil
+		lines += len(stretch)
+		return func(b []byte, e *event.Entry) []byte {
+			b = AddOpened(AppendLine(b, e, authorOf(e.ID)), &e.Event, keys)
+			if part, has := gaps[e]; has {
+				return part.AddTo(b)
+			}
+			return b
+		}, nil
 	})
 }
 
@@ -109,7 +111,8 @@ func appendFields(b []byte, e *event.Event) []byte {
 
 // appendNotes adds what servers have noted on an entry that was imported, or accepted from review.
 func appendNotes(b []byte, e *event.Entry) []byte {
-	b = appendList(b, "former_positions", e.FormerPositions(), jsontext.AppendPosition)
+	former := slices.DeleteFunc(e.FormerPositions(), func(at event.Position) bool { return at == e.Position })
+	b = appendList(b, "former_positions", former, jsontext.AppendPosition)
 	if place, placed := e.ImportedPlace(); placed && place.Ahead == 0 {
 		b = jsontext.AppendPosition(append(b, `,"formerly_at":`...), place.Position)
 	} else if placed {
@@ -119,7 +122,20 @@ func appendNotes(b []byte, e *event.Entry) []byte {
 	if e.Fields.Get(event.TagSeenAsWritten) != "" {
 		b = appendSeen(append(b, `,"seen_as_written":`...), e.AsWritten().Seen)
 	}
+	if notes := OrderNotes(e.Fields); notes != "" {
+		b = append(hex.AppendEncode(append(b, `,"order_notes":"`...), []byte(notes)), '"')
+	}
 	return b
+}
+
+// OrderNotes picks the server's notes that bear on an entry's place, and that a line does not give by name.
+func OrderNotes(fields event.Fields) (notes event.Fields) {
+	for tag, value := range fields.All() {
+		if tag == event.TagOvertaken || tag >= event.TagFollows && tag < event.TagVoidStamp {
+			notes = notes.With(tag, value)
+		}
+	}
+	return notes
 }
 
 // appendList adds a named array, unless it is empty.

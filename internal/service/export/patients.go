@@ -116,7 +116,7 @@ func patientCells(c clinic.Case, standing string) []string {
 	}
 	for _, stay := range c.Stays {
 		for _, r := range stay.Landmarks {
-			if isOperation(r) && !r.NotDone() && clinic.ProcedureOf(r) != "" {
+			if r.Kind == record.KindSurgery && !r.IsAddendum() && !r.NotDone() && clinic.ProcedureOf(r) != "" {
 				operations = append(operations, clinic.ProcedureOf(r))
 			}
 		}

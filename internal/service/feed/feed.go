@@ -44,14 +44,16 @@ func Next(src Source, given event.Spans, limit int) (Batch, error) {
 		if err != nil {
 			return Batch{}, err
 		}
-		if len(batch.Changes) >= limit || size >= batchBytes {
+		if !e.IsWrapper() && (len(batch.Changes) >= limit || size >= batchBytes) {
 			batch.More = true
 			break
+		}
+		if added = added.Extend(e.Position.Span()); e.IsWrapper() {
+			continue
 		}
 		line := bytes.TrimSpace(export.AppendLine(nil, e, authorOf(e.ID)))
 		batch.Changes = append(batch.Changes, line)
 		size += len(line)
-		added = added.Extend(e.Position.Span())
 	}
 	batch.Given = given.Union(added)
 	return batch, nil

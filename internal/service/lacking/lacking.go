@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/contain"
 	"lifeboat/internal/model/event"

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/wake"
@@ -80,6 +81,9 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 	}
 	im := importer{backend: backend, by: request.By, dryRun: request.DryRun, strangeWards: map[string]bool{}, resent: map[*Patient]bool{}}
 	rows := result.inState(New)
+	if table, err := drugs.ParseTable(site.Drugs, site.Classes); err == nil { // otherwise no chart opens, which is reported below
+		result.Notes = append(result.Notes, notesOfAllergies(rows, table)...)
+	}
 	if !request.DryRun {
 		if err := im.fillHoles(ctx, rows, min(request.Patience, longestRebuildWait)); err != nil {
 			return result, err

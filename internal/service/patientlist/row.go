@@ -143,6 +143,8 @@ func (r rowReader) readCell(row sheet.Row, column Column, cell string) (meaning,
 		if value, err = r.sexes.read(column.Heading, cell); err != nil {
 			return r.settle(column, cell, err, "female", "male", "other")
 		}
+	case "ward":
+		value, err = r.readWard(column, cell)
 	case allergies:
 		meaning, value = readAllergy(column.Heading, cell)
 	case age:

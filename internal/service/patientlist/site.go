@@ -20,11 +20,15 @@ type Site struct {
 	// PregnancyItem is the tick by which the daily report counts a pregnancy, if it counts them.
 	PregnancyItem string
 	Closed        bool
+	// Wards are those that have a phone, and Drugs and Classes are the site's tables of those.
+	Wards          []string
+	Drugs, Classes string
 }
 
 func siteOf(s *server.Server) Site {
 	view := cases.ViewOf(s)
 	site := Site{Now: view.Now, NoZone: view.Zone() == "", Closed: s.Roster().Closed()}
+	site.Wards, site.Drugs, site.Classes = view.Wards(), s.Roster().Setting(roster.SettingDrugs), s.Roster().Setting(roster.SettingDrugClasses)
 	items, _ := daily.ParseItems(cmp.Or(s.Roster().Setting(roster.SettingReportItems), daily.DefaultItems)) // they were checked when they were set
 	for _, item := range items {
 		if item.Source == daily.Pregnant {

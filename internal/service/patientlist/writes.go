@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/core/sequencer"
+	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/model/event"
 )
 

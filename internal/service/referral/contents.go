@@ -20,7 +20,7 @@ const (
 	LacksRecords     = "records"     // the sender lacked some records, or could not tell that it had them all
 	LacksUnsorted    = "unsorted"    // some records may be another patient's, and were left out
 	LacksRestricted  = "restricted"  // restricted notes do not travel
-	LacksAttachments = "attachments" // photos and other large records do not travel
+	LacksAttachments = "attachments" // pictures that were not chosen, and other large records, do not travel
 )
 
 // A Letter is what the referring clinician says. A record of the kind "referral" has the same fields.
@@ -36,8 +36,6 @@ type Letter struct {
 type Cover struct {
 	// Person names the patient's first registration, at whichever site. If the sender had merged two people, the file is of this one.
 	Person string `json:"referred_person,omitempty"`
-	// Opening names the record that began their chart, if that said nothing of who they are, and Person only filled in their details.
-	Opening string `json:"referred_opening,omitempty"`
 	// Unregistered names the registrations that were struck off their chart, at any site.
 	Unregistered []string `json:"unregistered,omitempty"`
 	// Others names those of the people whom a split or an undone merge has told them from.
@@ -77,6 +75,10 @@ type Contents struct {
 	Current []Line `json:"current"`
 	// History has every other record, which the receiver only reads.
 	History []Line `json:"history"`
+	// Pictures are those that the sender chose.
+	Pictures []Picture `json:"pictures,omitempty"`
+	// AllPictures says that those are all the attachments that its cover says it lacks. See asSent.
+	AllPictures bool `json:"all_pictures,omitempty"`
 	// Merged has all the patient's wristbands at the sender.
 	Merged []string `json:"merged,omitempty"`
 	// Former has those that they had at the sites that they came from, or before a split.

@@ -122,7 +122,7 @@ func TestADoseEndsTheSendersDoubt(t *testing.T) {
 	given := r.a.Now
 	order := r.continueOffer(r.b, r.send(r.a, "P", r.b))
 	draft := record.Draft(record.KindDose, bodyOf(fields{"order": order}))
-	warnings := english.Of(phrase.List(" ", must(r.b.site().DrugsOnLeaving("P")).Warnings(draft, 70)))
+	warnings := english.Of(phrase.List(" ", must(r.b.site().DrugsOnLeaving("P")).Check(draft, drugs.Patient{Kg: 70}).Texts()))
 	r.b.expect("the dose form warns", strings.Contains(warnings, "referring site"), true)
 	r.write(r.b, "P", "drug_dose", `{"order":"%s","at":%d}`, order, given.UnixMilli())
 	r.b.expect("due", r.b.chart("P").Orders[0].DueAt, given.Add(24*time.Hour).UnixMilli())

@@ -30,7 +30,7 @@ func (w *writer) arrive(ward string) {
 		}
 		body["admit"], body[fieldPerson] = true, w.Cover.Person
 		if len(w.here.records) == 0 {
-			body[record.FieldFirst], body[fieldOpening] = true, w.Cover.Opening
+			body[record.FieldFirst] = true
 		}
 		if !inCare {
 			body["stay"], body["ward"] = stays.New, ward
@@ -51,7 +51,7 @@ func (w *writer) changeDetails(line Line) {
 	theirs, before, ours := detailsOf(sent), detailsOf(w.detailsKnownToSender()), detailsOf(w.chart.Identity)
 	body, replaced, changed := w.marks(line), fields{}, false
 	var cleared []string
-	for _, name := range currentFields[record.KindRegister] {
+	for _, name := range currentFields(record.KindRegister) {
 		if theirs[name] == before[name] || name == "complaint" && (w.newStay || theirs[name] == "") {
 			continue
 		}

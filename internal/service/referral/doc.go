@@ -13,9 +13,11 @@
 //  6. A file is the sender's state. Only its newest admits the patient, changes details or offers orders, and not once
 //     a site that had taken it in has sent its own.
 //  7. What a file brings replaces only what its author had seen.
-//  8. Where the evidence of whose chart it is is mixed, the patient is taken in apart, with an alert that names the other chart.
+//  8. Where the evidence of whose chart it is is mixed, staff are asked. If they cannot tell, the patient is taken in apart, with an
+//     alert that names the other chart.
 //
-// gather.go makes a file. wristbands.go finds the charts that could be the patient's, and whose.go decides which is.
+// gather.go makes a file. wristbands.go finds the charts that could be the patient's, whose.go decides which is, and
+// questions.go asks where it cannot.
 // facts.go says what that has, and write.go records the difference.
 //
 // # The file

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/fhir"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -47,8 +48,9 @@ func (g *gatherer) addDoses() {
 		}
 		recent, now := d.At > g.Cover.Made-(24*time.Hour).Milliseconds(), latest[course]
 		halted := d.Given && now.Withheld != nil && now.Withheld.ID == d.ID // by the same FHIR resource
-		if lastOf[course] == d.ID {
-			d.At = max(d.At, now.RunningSince) // one that resumes an infusion may give the time of its first start
+		// One that resumes an infusion may give the time of its first start. But another course's dose may have set the rate since.
+		if lastOf[course] == d.ID && r != nil && now.RunningSince != 0 && g.drugs.LastUnder(now.ID) == r.Identity() {
+			d.At = max(d.At, now.RunningSince)
 		}
 		telling := course != "" && (lastOf[course] == d.ID || d.At == now.RunningSince || halted)
 		waits := func(order Line) bool {
@@ -100,12 +102,13 @@ func (g *gatherer) addOrders() {
 		if o.StartsAt > g.Cover.Made {
 			body["start"] = o.StartsAt
 		}
+		body[record.FieldSince], body[fhir.Unread] = o.WantedFrom(), o.UnreadEvery
 		if o.Withheld != nil {
 			body["reason"] = o.Withheld.Reason
 		}
 		if o.MayHideDoseAt(g.Cover.Made) {
 			body[record.FieldDoubt] = o.UnknownWhy
-			g.lacksIf(o.UnknownWhy != drugs.WhyUnfiled && o.UnknownWhy != drugs.WhyClock && o.UnknownWhy != drugs.WhyReferred, LacksRecords)
+			g.lacksIf(!slices.Contains(doubtsOfAWholeChart, o.UnknownWhy), LacksRecords)
 		}
 		line := g.line(g.own[o.ID])
 		line.Body, line.Course, line.Delays = bodyOf(body), g.id.abroad(o.Course()), g.delaysOf(o)
@@ -114,6 +117,9 @@ func (g *gatherer) addOrders() {
 	}
 	g.passOnOffers()
 }
+
+// doubtsOfAWholeChart are the reasons to doubt an order that do not come of any missing record.
+var doubtsOfAWholeChart = []string{drugs.WhyUnfiled, drugs.WhyClock, drugs.WhyReferred, drugs.WhyResent, drugs.WhyUnconfirmed}
 
 const onHold = "on-hold"
 
@@ -124,7 +130,8 @@ func isHeld(order *record.Record) bool {
 
 // delaysOf gives an order's Delays. A dose that is only there to read delays nothing, though it may count at the receiver.
 func (g *gatherer) delaysOf(o drugs.Order) map[string]bool {
-	delays, since := map[string]bool{}, g.Cover.Made-int64(o.EveryH*float64(time.Hour.Milliseconds()))
+	due := min(cmp.Or(o.DueAt, o.ExpectedAt, g.Cover.Made), g.Cover.Made) // an older dose could make one that is late seem less so
+	delays, since := map[string]bool{}, due-int64(o.EveryH*float64(time.Hour.Milliseconds()))
 	for _, r := range record.Tail(g.ofKind(record.KindDose).Of(record.KindReferred), mostSeen) {
 		if o.Shape == drugs.Scheduled && r.At() > since {
 			delays[g.id.abroad(r.Identity())] = false
@@ -155,13 +162,13 @@ func (g *gatherer) endedBy(r *record.Record) *record.Record {
 
 // passOnOffers offers what came with the patient, if nobody here has decided about it or ordered its drug.
 func (g *gatherer) passOnOffers() {
-	for _, offer := range undecided(g.patient) {
+	for _, offer := range g.patient.Offers {
 		offered := drugs.ReadOrder(offer.Order)
 		replaces := func(r *record.Record) bool {
 			o := g.orders[r.ID]
 			return o.Course() == offer.Course || r.Field("continues") == "" && o.Shape == offered.Shape && g.drugs.SameDrug(o.Drug, offered.Drug)
 		}
-		if g.own[offer.Cover.ID] != nil && offer.ending == nil && !g.hasEnded(offered) && !slices.ContainsFunc(g.patient.LastStay.Records.Of(record.KindOrder), replaces) {
+		if g.own[offer.Cover.ID] != nil && offer.Ending == nil && !g.hasEnded(offered) && !slices.ContainsFunc(g.patient.LastStay.Records.Of(record.KindOrder), replaces) {
 			g.Cover.Orders = append(g.Cover.Orders, Line{
 				Origin: offer.Origin, Kind: record.KindOrder, Course: g.id.abroad(offer.Course),
 				Last: g.id.abroad(offer.Last), Delays: renamed(offer.Delays, g.id.abroad),

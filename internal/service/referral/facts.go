@@ -80,10 +80,6 @@ func (l Line) closes() fact {
 // withdraws reports whether a line says that a site has taken a record off the patient's chart.
 func (l Line) withdraws() bool { return l.Kind == record.KindCorrection }
 
-func isWithdrawal(r *record.Record) bool {
-	return r.Kind == record.KindReferred && r.Field("kind") == record.KindCorrection
-}
-
 // withdrawer gives the site that made the withdrawal with an origin. Unless that says otherwise, it is the original's own.
 func withdrawer(origin string) siteID {
 	_, by, _ := strings.Cut(origin, record.Withdrawn+"/")
@@ -112,7 +108,7 @@ func newIndex(site siteID, records record.History) index {
 		x.originals[original] = x.originals[original] || !r.Missing
 		switch {
 		case r.Missing:
-		case !isWithdrawal(r):
+		case !r.IsWithdrawal():
 			for _, f := range factsIn(original, r) {
 				x.facts[f] = append(x.facts[f], r)
 			}

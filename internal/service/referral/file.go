@@ -19,10 +19,12 @@ import (
 
 const (
 	magic = "lifeboat referral 1\n"
-	// MostBytes limits both a file and its contents before compression.
-	MostBytes = 16 << 20
+	// mostText limits a file's contents before compression, apart from its pictures.
+	mostText = 16 << 20
+	// MostBytes limits a file.
+	MostBytes = mostText + MostPictureBytes
 	// MostRecords is more than fit in a file, since no line is shorter than 80 bytes.
-	MostRecords = MostBytes / 80
+	MostRecords = mostText / 80
 
 	// codeAlphabet has 32 characters, without I, O, S and Z, which are misread as digits.
 	codeAlphabet = "0123456789ABCDEFGHJKLMNPQRTUVWXY"
@@ -45,6 +47,7 @@ type signed struct {
 	Site      trust.Key
 	Signer    trust.Cert
 	Signature trust.Signature
+	Pictures  [][]byte `cbor:",omitempty"` // the files whose hashes are in the Contents
 }
 
 func (s signed) message() []byte { return slices.Concat(s.Site[:], s.Packed) }
@@ -58,18 +61,23 @@ type Made struct {
 }
 
 // Seal signs and encrypts a referral under a new code.
-func Seal(c Contents, by Signer) (Made, error) {
-	text, err := json.Marshal(c)
+func Seal(c Contents, by Signer) (Made, error) { return SealUnder(NewCode(), c, by) }
+
+// SealUnder is Seal for files that travel together, and share a code from NewCode.
+func SealUnder(code string, c Contents, by Signer) (Made, error) {
+	text, err := json.Marshal(c.asSent())
 	if err != nil {
 		return Made{}, err
 	}
-	if len(text) > MostBytes {
+	if len(text) > mostText {
 		return Made{}, phrase.Error("referral.tooLarge")
 	}
 	s := signed{Packed: pack.Deflate(text), Site: by.Site, Signer: by.Cert}
+	if s.Pictures, err = c.pictureFiles(); err != nil {
+		return Made{}, err
+	}
 	s.Signature = by.Sign(s.message())
 
-	code := newCode()
 	var nonce [nonceSize]byte
 	_, _ = rand.Read(nonce[:]) // it never fails
 	file := secretbox.Seal(append([]byte(magic), nonce[:]...), pack.Encode(s), &nonce, keyOf(code))
@@ -96,8 +104,8 @@ func Open(file []byte, code string) (c Contents, _ error) {
 	if pack.DecodeStored(plain, &s) != nil || !s.Signer.Key.Signed(trust.ForReferral, s.message(), s.Signature) {
 		return c, phrase.Error("referral.badSignature")
 	}
-	text, err := pack.Inflate(s.Packed, MostBytes)
-	if err != nil || json.Unmarshal(text, &c) != nil {
+	text, err := pack.Inflate(s.Packed, mostText)
+	if err != nil || json.Unmarshal(text, &c) != nil || !c.takeFiles(s.Pictures) {
 		return c, phrase.Error("referral.damaged")
 	}
 	c.Cover = s.vouch(c.Cover)
@@ -116,8 +124,8 @@ func (s signed) vouch(c Cover) Cover {
 	return c
 }
 
-// newCode draws a code, in groups of four.
-func newCode() string {
+// NewCode draws a code, in groups of four.
+func NewCode() string {
 	var drawn [codeLength]byte
 	_, _ = rand.Read(drawn[:]) // it never fails
 	var code strings.Builder

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -25,7 +26,7 @@ const mostSeen = 32
 
 // Gather makes a referral of a chart. The cover says who is sending it, and what they know that the chart lacks.
 // Whatever its letter leaves out is taken from the last referral that was recorded in this stay.
-func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover) (Contents, error) {
+func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover, pictures Chosen) (Contents, error) {
 	if len(p.Stays) == 0 || p.Withdrawn {
 		return Contents{}, phrase.Error("referral.nobody", "wristband", p.Key)
 	}
@@ -67,6 +68,7 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover)
 			g.History = append(g.History, g.historyLine(r))
 		}
 	}
+	g.addPictures(records, pictures)
 	g.addRefusals()
 	g.addHazards()
 	slices.Sort(g.Cover.Lacks)
@@ -104,6 +106,7 @@ func (g *gatherer) ownRecords() (records record.History) {
 		g.lacksIf(alert.Kind == record.AlertUnsorted, LacksUnsorted)
 		g.lacksIf(alert.Kind == record.AlertTooLarge || alert.Kind == record.AlertLost, LacksRecords)
 	}
+	g.lacksIf(record.UncheckedUntil(p.Alerts) != 0, LacksRecords)
 	another := func(key string) bool { return !slices.Contains(p.Keys, key) }
 	for _, r := range p.Timeline {
 		switch {
@@ -118,7 +121,6 @@ func (g *gatherer) ownRecords() (records record.History) {
 		case !fitsInsideAnother(r):
 			g.lacksIf(true, LacksAttachments)
 		default:
-			g.lacksIf(r.Field("picture") != "", LacksAttachments)
 			g.lacksIf(r.Kind == record.KindReferralReceived && r.Field("complete") != "true", LacksRecords)
 			g.own[r.ID] = r
 			records = append(records, r)
@@ -179,7 +181,6 @@ func (g *gatherer) addArrival() {
 func (g *gatherer) addPerson(relatives []*clinic.Patient) {
 	l := g.id.likeness(g.patient, relatives)
 	g.Cover.Person, g.Cover.Unregistered, g.Cover.Others = l.self, l.unregistered, record.Tail(l.others, mostWristbands)
-	g.Cover.Opening = l.opening
 	if l.candidates > 1 {
 		g.Cover.Person = "" // a guess is not passed on as sure
 	}
@@ -233,7 +234,7 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	} else if opener := g.own[r.Ref("done")]; opener != nil && r.Kind == record.KindTask {
 		line.Ends = g.id.original(opener) + "/" + tasks.KindOf(r)
 	}
-	return line
+	return line.renameClosed(g.id.abroad)
 }
 
 // addCurrent restates a record in Lifeboat's own fields. If one record can give several facts, a suffix tells their origins
@@ -252,7 +253,7 @@ func (g *gatherer) addCurrent(r *record.Record, suffix, kind string, at int64, b
 func (g *gatherer) addAllergies(records record.History) {
 	for _, r := range records.Of(record.KindAllergy, record.KindRegister) {
 		for _, a := range drugs.Statements(r) {
-			suffix, body := "/"+a.Substance, fields{"substance": a.Substance, "reaction": a.Reaction, "severity": a.Severity}
+			suffix, body := "/"+a.Substance, fields{"substance": a.Substance, "reaction": a.Reaction, "severity": a.Severity, "category": a.Category}
 			if r.Kind == record.KindAllergy {
 				suffix, body["note"] = "", r.Field("note")
 			}
@@ -270,7 +271,7 @@ func (g *gatherer) addTriageAndTasks() {
 		}
 	}
 	for _, task := range p.Open.Recorded {
-		body := fields{"task": task.Kind, "text": task.Text}
+		body := fields{"task": task.Kind, "text": words.Joined(", ", append(slices.Clone(task.Tests), task.Text)...)}
 		if !task.ByDefault {
 			body["due"] = task.Due
 		}
@@ -288,7 +289,7 @@ func (g *gatherer) addMeasurements() {
 		g.Current, g.current[r.ID] = append(g.Current, line), true
 	}
 	for _, r := range g.ofThisStay() {
-		if isMeasurement(r) && r.Kind != record.KindVitals {
+		if isMeasurement(r) && r.Kind != record.KindVitals && r.Descriptor().List == nil {
 			add(r, r.CareTime())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/flowsheet"
+	"lifeboat/internal/clinic/kinds"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -17,20 +18,13 @@ import (
 	"lifeboat/internal/model/trust"
 )
 
-// currentFields has the only kinds, and the only fields of each, that a file may bring as the receiver's own.
+// currentFields gives the only fields that a file may bring of a restated kind, as the receiver's own.
 // An order is written only by staff who take up its offer.
-var currentFields = map[string][]string{
-	record.KindRegister: {"name", "alias", "sex", "age", "born", "blood_group", "complaint"},
-	record.KindTriage:   {"category", "scheme", "note"},
-	record.KindAllergy:  {"substance", "reaction", "severity", "note"},
-	record.KindTask:     {"task", "text", "due"},
-	record.KindDose:     {"drug", "dose", "route", "rate", "given", "reason", "order", "note", record.FieldShape},
-	record.KindOrder:    {"drug", "shape", "dose", "route", "every_h", "min_every_h", "max_daily", "indication", "rate", "start", "end", "status"},
-}
+func currentFields(kind string) []string { return kinds.Of(kind).Referral.Fields }
 
-// isMeasurement reports whether a record only says what was measured. It then counts as the receiver's own, with all its fields.
+// isMeasurement reports whether a record only says what was found. It then counts as the receiver's own, with all its fields.
 func isMeasurement(r *record.Record) bool {
-	return r.Kind == record.KindVitals || r.Kind == record.KindFluids || flowsheet.IsResult(r)
+	return r.Descriptor().Referral.Travels == kinds.AsWritten || flowsheet.IsResult(r)
 }
 
 // An Intake is what taking a referral in would do, or has done.
@@ -45,6 +39,9 @@ type Intake struct {
 	Notice  phrase.Phrase `json:"notice,omitempty"`
 	Records int           `json:"records"` // in the file
 	New     int           `json:"new"`     // of those, how many this site did not have
+	// Questions has each chart here that may be the patient's, beside what the file says of them.
+	Questions []Person `json:"questions"`
+	Referred  Person   `json:"referred"`
 
 	placing
 	contents      Contents
@@ -65,19 +62,21 @@ type Receiver struct {
 	Site clinic.Site
 	Key  trust.Key
 	// Knows reports whether Site would have shown any record of a wristband that it has just read.
-	Knows func(wristband string) bool
-	Now   int64 // the site's time, in Unix milliseconds
+	Knows   func(wristband string) bool
+	Now     int64 // the site's time, in Unix milliseconds
+	Answers Answers
 }
 
 // Plan finds the patient's chart at the receiving site, and what it lacks of a referral. It writes nothing.
 func Plan(to Receiver, c Contents) (in Intake, err error) {
 	in = Intake{Cover: c.Cover, Text: c.Cover.Says(), Offers: []phrase.Phrase{}, contents: c, site: idOf(to.Key), Records: len(c.lines())}
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), to.Answers.check()); err != nil {
 		return in, err
 	}
 	if in.placing, err = to.place(c); err != nil {
 		return in, err
 	}
+	in.Questions, in.Referred = append([]Person{}, in.questions...), c.person()
 	if err := in.readCharts(to.Site); err != nil {
 		return in, err
 	}
@@ -141,7 +140,7 @@ func (in *Intake) readCharts(site clinic.Site) error {
 	others, err := relatives(site, in.chart)
 	for _, other := range others {
 		for _, r := range other.Timeline {
-			if original := in.site.original(r); !in.here.originals[original] && !isWithdrawal(r) {
+			if original := in.site.original(r); !in.here.originals[original] && !r.IsWithdrawal() {
 				in.elsewhere[original] = true
 			}
 		}
@@ -187,7 +186,7 @@ func (in Intake) Earlier() event.Spans {
 // check refuses a file that would bring, as the receiver's own, what no file may.
 func (c Contents) check() error {
 	unfit := func(l Line) bool {
-		return currentFields[l.Kind] == nil && !isMeasurement(l.draft()) || l.Kind == record.KindOrder || l.Origin == ""
+		return currentFields(l.Kind) == nil && !isMeasurement(l.draft()) || l.Kind == record.KindOrder || l.Origin == ""
 	}
 	if c.Arrival.Kind != record.KindRegister || unfit(c.Arrival) || slices.ContainsFunc(c.Current, unfit) {
 		return phrase.Error("referral.damaged")
@@ -198,7 +197,7 @@ func (c Contents) check() error {
 func (l Line) allowedFields() fields {
 	body, measured := fields{}, isMeasurement(record.Draft(l.Kind, l.Body))
 	for name, value := range gjson.ParseBytes(l.Body).Map() {
-		if measured || slices.Contains(currentFields[l.Kind], name) {
+		if measured || slices.Contains(currentFields(l.Kind), name) {
 			body[name] = json.RawMessage(value.Raw)
 		}
 	}

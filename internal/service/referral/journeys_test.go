@@ -244,7 +244,7 @@ func TestARetypedRegistrationIsTheSamePatient(t *testing.T) {
 	r.send(r.a, "P", r.b)
 	r.write(r.a, "P", "correction", `{"target":"%s"}`, wrong)
 	r.write(r.a, "P", "register", `{"name":"Omar","age":"30","blood_group":"O+","admit":true}`)
-	r.b.expect("the chart", []any{r.send(r.a, "P", r.b), r.b.chart("P").BloodGroup}, "[P O+]")
+	r.b.expect("the chart", []any{r.sendAsking(r.a, "P", r.b), r.b.chart("P").BloodGroup}, "[P O+]")
 }
 
 func TestVitalSignsDatedAheadDoNotBecomeTheLatest(t *testing.T) {

@@ -178,7 +178,7 @@ func (j *journey) deliver(n int, to *hospital) {
 	}
 	j.wait(time.Minute)
 	knows, records := j.random.IntN(4) > 0, len(to.Entries)
-	in := must(Plan(Receiver{to.site(), to.server.Site, func(string) bool { return knows }, to.Now.UnixMilli()}, file.Contents))
+	in := must(Plan(Receiver{Site: to.site(), Key: to.server.Site, Knows: func(string) bool { return knows }, Now: to.Now.UnixMilli()}, file.Contents))
 	before := to.chart(in.Patient)
 	to.carryOut(in, event.PhoneID(20+slices.Index(j.sites, to)))
 	j.steps = append(j.steps, fmt.Sprint(to.server.SiteName, " takes in file ", n, " as ", in.Patient))

@@ -25,7 +25,7 @@ type care struct {
 }
 
 func TestDrawnJourneysCarryOrdersAndVitalSigns(t *testing.T) {
-	drawJourneys(t, 50, (*journey).careStep, 372, 1018, 1647, 2507, 2772, 5701, 6426, 17152, 22204, 31029, 322007, 2002680, 2004664)
+	drawJourneys(t, 50, (*journey).careStep, 372, 1018, 1647, 2507, 2772, 5701, 6426, 17152, 22204, 31029, 322007, 2002680, 2004664, 6005326, 7100351, 9203934, 9303319)
 }
 
 func (j *journey) careStep() {
@@ -176,8 +176,16 @@ func (j *journey) judgeSigns(sent, before, got *clinic.Patient) {
 // judgeContinued continues an order, which must then stand as at the sender unless the receiver knows of something more.
 func (j *journey) judgeContinued(file posted, sent drugs.Order, to *hospital, offer Offer) {
 	j.care.decided[to][sent.Indication] = true
+	shown := must(NextDose(to.site(), j.keys[to], offer.Origin, to.Now.UnixMilli()))
+	if len(j.steps)%2 == 0 && !offer.InDoubt { // staff confirm the time that they are shown, as no program does
+		offer.Body = withField(offer.Body, record.FieldNextDose, shown)
+	}
 	id := j.record(to, j.keys[to], "drug_order", `{"continues":%q,%s`, offer.Origin, offer.Body[1:])
 	p := to.chart(j.keys[to])
+	got := p.Orders[slices.IndexFunc(p.Orders, func(o drugs.Order) bool { return o.ID == id })]
+	if got.Shape == drugs.Scheduled {
+		to.expect("the next dose that staff were shown", shown, cmp.Or(got.DueAt, got.ExpectedAt))
+	}
 	notes := func(p *clinic.Patient) map[string]bool {
 		all := map[string]bool{}
 		for _, r := range p.Timeline {
@@ -188,10 +196,8 @@ func (j *journey) judgeContinued(file posted, sent drugs.Order, to *hospital, of
 	if !maps.Equal(notes(p), notes(file.chart)) || len(j.care.endings[to]) > len(file.endings) {
 		return
 	}
-	got := p.Orders[slices.IndexFunc(p.Orders, func(o drugs.Order) bool { return o.ID == id })]
 	state := func(o drugs.Order) string {
-		due := max(cmp.Or(o.DueAt, o.ExpectedAt)-got.Time, 0) / time.Minute.Milliseconds()
-		return fmt.Sprint("wanted ", o.DueState != drugs.DueNo, " in ", due, " min, running ", o.RunningRate)
+		return fmt.Sprint("wanted ", o.DueState != drugs.DueNo, " from ", cmp.Or(o.DueAt, o.ExpectedAt), ", running ", o.RunningRate)
 	}
 	to.expect(sent.Indication, state(got), state(sent))
 	if sent.DosesUnknown && !got.DosesUnknown {

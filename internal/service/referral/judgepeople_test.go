@@ -28,6 +28,7 @@ type crowd struct {
 type somebody struct {
 	name, details string
 	slipped       bool // a registration of theirs was struck, or their chart was merged with another person's
+	retyped       bool // one was struck and typed again
 }
 
 // A folder is one person's chart at one site.
@@ -60,7 +61,7 @@ func TestDrawnCrowdsKeepEachPersonOnTheirOwnChart(t *testing.T) {
 		for len(j.steps) < 40 && !j.t.Failed() {
 			c.step()
 		}
-	}, 481, 963, 2258, 2562, 2750, 3227, 3368, 3410, 3440, 2003116, 3004426, 3008095, 4001696)
+	}, 481, 963, 2258, 2562, 2750, 3227, 3368, 3410, 3440, 2003116, 3004426, 3008095, 4001696, 9301612, 9302435, 9400634)
 }
 
 func (c *crowd) newcomer(name string) *somebody {
@@ -183,7 +184,7 @@ func (c *crowd) strike(f *folder, reuse bool) {
 	for _, r := range record.History(f.at.chart(f.key).Timeline).Of(record.KindRegister) {
 		c.record(f.at, f.key, "correction", `{"target":%q}`, r.ID)
 	}
-	f.of.slipped = f.of.slipped || reuse || f.of.name == ""
+	f.of.slipped, f.of.retyped = f.of.slipped || reuse || f.of.name == "", true
 	if reuse {
 		f.of = c.another()
 		f.of.slipped = true
@@ -230,7 +231,11 @@ func (c *crowd) deliver(n int) {
 	}
 	c.wait(time.Minute)
 	knows := c.random.IntN(4) > 0
-	in, err := Plan(Receiver{to.site(), to.server.Site, func(string) bool { return knows }, to.Now.UnixMilli()}, file.Contents)
+	receiver := Receiver{Site: to.site(), Key: to.server.Site, Knows: func(string) bool { return knows }, Now: to.Now.UnixMilli()}
+	in, err := Plan(receiver, file.Contents)
+	if receiver.Answers = c.answer(to, &file.folder, in.Questions); len(receiver.Answers) > 0 {
+		in, err = Plan(receiver, file.Contents)
+	}
 	if c.steps = append(c.steps, fmt.Sprint(to.server.SiteName, " takes in file ", n, " as ", in.Patient, ". ", english.Of(in.Notice))); err != nil {
 		c.t.Error("care waits: ", english.Error(err))
 		return
@@ -271,6 +276,26 @@ func (c *crowd) deliver(n int) {
 		f.key = in.Patient
 	}
 	c.judgeCharts(f)
+}
+
+// answer has staff say truthfully whose each chart is. A third of the time they cannot tell, which after a registration was
+// typed again leaves the evidence mixed.
+func (c *crowd) answer(at *hospital, file *folder, questions []Person) Answers {
+	answers, patient := Answers{}, file.of
+	for _, chart := range questions {
+		on := c.onChart(at, chart.Wristband)
+		own := len(slices.DeleteFunc(slices.Clone(on), func(f *folder) bool { return f.of != patient }))
+		switch {
+		case len(c.steps)%3 == 0 || own > 0 && (own < len(on) || misled(file)): // neither answer is true of two people
+			answers[chart.Wristband], patient.slipped = CannotTell, patient.slipped || patient.retyped
+		case own > 0:
+			answers[chart.Wristband] = Same
+		default:
+			answers[chart.Wristband] = Different
+		}
+		c.steps[len(c.steps)-1] += fmt.Sprint(" (", chart.Wristband, ": ", answers[chart.Wristband], ")")
+	}
+	return answers
 }
 
 // judgeCharts wants one chart for a person. If a slip has left the evidence mixed, an alert on one may name the other.

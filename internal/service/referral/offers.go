@@ -1,7 +1,9 @@
 package referral
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -24,6 +26,8 @@ type Offer struct {
 	Origin string          `json:"origin"`
 	Text   phrase.Phrase   `json:"text"`
 	Body   json.RawMessage `json:"body"`
+	// InDoubt says that its sender could not tell whether its last dose had been given.
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
 // ReceivedBy gives nil unless the patient came with a referral, and has not left.
@@ -33,109 +37,71 @@ func ReceivedBy(p *clinic.Patient) *Received {
 		return nil
 	}
 	received := &Received{Text: clinic.Describe(cover), Complete: cover.Field("complete") == "true", Offers: []Offer{}}
-	for _, offer := range undecided(p) {
+	for _, offer := range p.Offers {
 		body, text := Line{Kind: record.KindOrder, Body: offer.Order.Body}.allowedFields(), offerInWords(offer.Order, cover.Zone)
 		if offer.Course != offer.Origin {
 			body[record.FieldCourse] = offer.Course
 		}
-		if offer.ending != nil {
-			text = phrase.Join(". ", text, clinic.Describe(offer.ending))
+		body[record.FieldSince] = since(offer.Offer)
+		if offer.Ending != nil {
+			text = phrase.Join(". ", text, clinic.Describe(offer.Ending))
 		}
-		received.Offers = append(received.Offers, Offer{Origin: offer.Origin, Text: text, Body: bodyOf(body)})
+		received.Offers = append(received.Offers, Offer{Origin: offer.Origin, Text: text, Body: bodyOf(body), InDoubt: offer.Order.Field(record.FieldDoubt) != ""})
 	}
 	return received
 }
 
-// An openOffer is one that staff have yet to decide about.
-type openOffer struct {
-	record.Offer
-	ending *record.Record // a stop or a refusal of its course that its sender had not seen, or nil
+// since gives the time from which an offer's doses were wanted. A file of 0.8.0 or earlier shows only that they were when it was made.
+// A sender's fast clock must not put off what had begun by then.
+func since(offer record.Offer) int64 {
+	made := offer.Cover.Made()
+	from, stated := offer.Order.Moment(record.FieldSince)
+	if !stated {
+		from = made
+	}
+	if from > made {
+		return from
+	}
+	return min(from, offer.Cover.Written())
 }
 
-// undecided gives the open offers of the last stay. Where two senders offer one course, the later file counts. A course's first
-// order is no longer offered once a site further on has ended it.
-func undecided(p *clinic.Patient) (open []openOffer) {
-	offers := record.Offers(p.LastStay.Records.NewestCovers()...)
-	if len(offers) == 0 {
-		return nil
+// NextDose gives the time at which an offer's next dose would be due, or allowed, if it were continued now on a patient's chart.
+// It is zero if there is no such time. Staff confirm it, since the sender's clock may have been wrong.
+func NextDose(site clinic.Site, key, origin string, now int64) (int64, error) {
+	p, err := site.Patient(key)
+	if err != nil {
+		return 0, err
 	}
-	decided, endings := decisions(p), endingsOf(p)
-	for i, offer := range offers {
-		offered, first := drugs.ReadOrder(offer.Order), offer.Origin == offer.Course
-		covers := func(o drugs.Order) bool {
-			return o.Course() == offer.Course && (o.Open() || o.Completed) && (first || drugs.SameOrder(o.Prescription, offered))
-		}
-		continues := func(other record.Offer) bool { return other.Course == offer.Course && other.Origin != other.Course }
-		repeats := func(other record.Offer) bool {
-			return other.Origin == offer.Origin || other.Cover != offer.Cover && continues(other)
-		}
-		if decided[offer.Origin] || slices.ContainsFunc(p.Orders, covers) || slices.ContainsFunc(offers[i+1:], repeats) || first && slices.ContainsFunc(offers, continues) {
-			continue
-		}
-		ending := endings[offer.Course]
-		if ending != nil && offer.Cover.SawElsewhere(ending.Identity()) {
-			ending = nil
-		}
-		// A cover that was stored by 0.7.0 or earlier does not say what its sender had seen.
-		if ending == nil || !first || ending.Origin() == "" || !offer.Cover.Get(record.FieldSaw).Exists() {
-			open = append(open, openOffer{offer, ending})
-		}
+	offers := cmp.Or(ReceivedBy(p), &Received{}).Offers
+	i := slices.IndexFunc(offers, func(o Offer) bool { return o.Origin == origin })
+	if i < 0 {
+		return 0, nil
 	}
-	return open
-}
-
-// decisions gives the offers that staff have taken up or declined in this stay.
-func decisions(p *clinic.Patient) map[string]bool {
-	decided := map[string]bool{}
-	for _, r := range p.Timeline {
-		if r == p.LastStay.Arrival {
-			clear(decided)
+	chart, read := event.Entity{Type: record.PatientType, Key: keyOfChart(p)}, site.Read
+	draft := event.Event{ID: event.ID{Phone: math.MaxUint32, Counter: 1}, Time: now, Kind: record.KindOrder, Entities: []event.Entity{chart}}
+	draft.Body = withField(withField(offers[i].Body, "continues", origin), "stay", p.Stay)
+	site.Read = func(entity event.Entity) ([]event.Entry, error) {
+		entries, err := read(entity)
+		if entity == chart {
+			entries = append(slices.Clip(entries), event.Entry{Event: draft})
 		}
-		if r.Stands() && (r.Kind == record.KindOrder || r.Kind == record.KindAcknowledge) {
-			decided[r.Field("continues", "alert")] = true
-		}
+		return entries, err
 	}
-	return decided
-}
-
-// endingsOf gives the last record that has stopped or declined each course, at any site, and has not been withdrawn.
-func endingsOf(p *clinic.Patient) map[string]*record.Record {
-	timeline := record.History(p.Timeline)
-	courses, withdrawn := map[event.ID]string{}, map[string]bool{}
+	if p, err = site.Patient(key); err != nil {
+		return 0, err
+	}
 	for _, o := range p.Orders {
-		courses[o.ID] = o.Course()
-	}
-	for _, r := range timeline.Of(record.KindReferred) {
-		if isWithdrawal(r) {
-			withdrawn[r.Field(record.FieldEnds)] = true
+		if o.ID == draft.ID && (o.Shape == drugs.Scheduled || o.Shape == drugs.AsNeeded) {
+			return cmp.Or(o.DueAt, o.ExpectedAt, o.NotBefore), nil
 		}
 	}
-	endings, offers := map[string]*record.Record{}, offersByOrigin(timeline)
-	for _, r := range timeline.Of(record.KindOrder, record.KindAcknowledge, record.KindReferred) {
-		switch {
-		case r.Stops():
-			endings[courses[r.Ref("stop")]] = r
-		case r.Declines():
-			endings[offers[r.Field("alert")].Course] = r
-		case r.Field(record.FieldEnds) != "" && !withdrawn[r.Identity()]:
-			endings[r.Field(record.FieldCourse)] = r
-		}
-	}
-	return endings
-}
-
-func offersByOrigin(timeline record.History) map[string]record.Offer {
-	offers := map[string]record.Offer{}
-	for _, offer := range record.Offers(timeline.Covers()...) {
-		offers[offer.Origin] = offer
-	}
-	return offers
+	return 0, nil
 }
 
 // addRefusals tells of the offers that staff here have declined, and why.
 func (g *gatherer) addRefusals() {
 	timeline := record.History(g.patient.Timeline)
-	offers := offersByOrigin(timeline)
+	offers := timeline.OffersByOrigin()
 	for _, r := range timeline.Of(record.KindAcknowledge) {
 		if offer, declined := offers[r.Field("alert")]; declined && g.own[offer.Cover.ID] != nil && fitsInsideAnother(r) {
 			line := g.line(r)

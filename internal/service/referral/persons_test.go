@@ -2,6 +2,7 @@ package referral
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,10 +36,9 @@ func TestAPatientWhomTheSenderHasSplitOffKeepsTheirChart(t *testing.T) {
 }
 
 func TestAWristbandThatTheSenderGaveToAnotherLeadsToAnotherChart(t *testing.T) {
-	for retyped, same := range map[string]bool{
-		`"name":"Jon Bakr","age":"70"`: false, `"name":"Jon Bakr","age":"30"`: false, `"alias":"Unknown boy","age":"5"`: false,
-		`"alias":"Unknown man"`: false, `"name":"Omaima","age":"30"`: false, `"name":"Amar","age":"70"`: false,
-		`"name":"Omaar","age":"30"`: true, `"name":"Omar","age":"3"`: true, `"name":"Omar Said"`: true,
+	for _, retyped := range []string{
+		`"name":"Jon Bakr","age":"70"`, `"name":"Jon Bakr","age":"30"`, `"alias":"Unknown boy","age":"5"`, `"alias":"Unknown man"`,
+		`"name":"Omaima","age":"30"`, `"name":"Amar","age":"70"`, `"name":"Omaar","age":"30"`, `"name":"Omar","age":"3"`, `"name":"Omar Said"`,
 	} {
 		r, omar := newRegion(t)
 		r.write(r.a, "P", "note", `{"text":"seen"}`)
@@ -46,8 +46,11 @@ func TestAWristbandThatTheSenderGaveToAnotherLeadsToAnotherChart(t *testing.T) {
 		r.write(r.a, "P", "correction", `{"target":%q}`, omar)
 		r.write(r.a, "P", "register", `{"admit":true,%s}`, retyped)
 		back := r.file(r.b, "P")
-		r.b.expect(retyped+" goes on Omar's chart", r.send(r.a, "P", r.b) == "P", same)
-		r.a.expect("Omar goes on that of "+retyped, r.a.admit(back).Patient == "P", same)
+		for to, file := range map[*hospital]Contents{r.b: r.file(r.a, "P"), r.a: back} {
+			planned := to.plan(file)
+			to.expect(retyped+" is on the other's chart, and is asked about", []any{planned.Patient == "P", len(planned.Questions)}, "[false 1]")
+			to.expect(retyped+", if staff say that they are one", to.admitAnswering(file, Same).Patient, "P")
+		}
 	}
 }
 
@@ -122,7 +125,8 @@ func TestAPatientWhoIsRegisteredAgainOnTheRightWristbandKeepsTheirChart(t *testi
 	r.write(r.a, "Q", "register", `{"name":"Omar","age":"30","admit":true}`)
 	r.write(r.a, "P Q", "split", `{"into":"Q","records":[%q]}`, allergy)
 	r.write(r.a, "P", "register", `{"name":"Jon","age":"70","admit":true}`)
-	r.b.expect("the charts", []string{r.send(r.b, "P", r.a), r.send(r.a, "Q", r.b)}, "[Q P]")
+	r.a.expect("the charts that staff are asked about", len(r.a.plan(r.file(r.b, "P")).Questions), 2)
+	r.b.expect("the charts", []string{r.a.carryOut(must(r.a.planWith(r.file(r.b, "P"), Answers{"Q": Same, "P": Different})), 1).Patient, r.sendAsking(r.a, "Q", r.b)}, "[Q P]")
 }
 
 func TestAFileMergesNoChartsWithUnlikeNames(t *testing.T) {
@@ -145,8 +149,12 @@ func TestAFileOfAnEarlierReleaseThatHadMergedTwoPeopleIsNotTakenForTheFirstToArr
 	file.Cover.Person = ""
 	r.b.admit(file)
 	r.write(r.a, "P Q", "correction", `{"target":%q}`, merge)
-	r.b.expect("Omar is on Sami's chart, and Sami's", []any{r.send(r.a, "P", r.b) == "Q", r.send(r.a, "Q", r.b)}, "[false Q]")
-	r.a.expect("Sami's chart when he is sent back", r.send(r.b, "Q", r.a), "Q")
+	r.b.expect("Omar is on Sami's chart, and Sami's", []any{r.send(r.a, "P", r.b) == "Q", must(r.b.planWith(r.file(r.a, "Q"), Answers{"Q": Same})).Patient}, "[false Q]")
+	for to, file := range map[*hospital]Contents{r.b: r.file(r.a, "Q"), r.a: r.file(r.b, "Q")} {
+		planned := to.plan(file)
+		asked := slices.ContainsFunc(planned.Questions, func(p Person) bool { return p.Wristband == "Q" })
+		to.expect("Sami's chart is found or asked about, and Omar's is not taken", (planned.Patient == "Q" || asked) && planned.Patient != "P", true)
+	}
 }
 
 func TestAnEarlierReleasesWithdrawalGivesNoReasonAndIsACorrection(t *testing.T) {
@@ -156,7 +164,7 @@ func TestAnEarlierReleasesWithdrawalGivesNoReasonAndIsACorrection(t *testing.T) 
 	r.write(r.a, "P", "register", `{"name":"Omar","admit":true}`)
 	file := r.file(r.a, "P")
 	file.Cover.Person, file.Cover.Unregistered, file.History[0].Body = "", nil, []byte("{}")
-	r.b.expect("the chart", r.b.admit(file).Patient, "P")
+	r.b.expect("the chart", r.b.admitAnswering(file, Same).Patient, "P")
 }
 
 func TestAPatientWhoTravelledWithNoDetailsKeepsOneChartWhateverEachSiteCallsThem(t *testing.T) {
@@ -167,7 +175,7 @@ func TestAPatientWhoTravelledWithNoDetailsKeepsOneChartWhateverEachSiteCallsThem
 		r.write(r.a, "T", "register", `{"name":"Mohammed Said"}`)
 		r.write(r.b, "T", "register", `{"name":"Muhammad Said"}`)
 		back := r.file(r.b, "T")
-		r.b.expect(first[0], []string{r.send(r.b, "T", r.c), r.send(r.a, "T", r.c), r.send(r.a, "T", r.b), r.a.admit(back).Patient}, "[T T T T]")
+		r.b.expect(first[0], []string{r.send(r.b, "T", r.c), r.sendAsking(r.a, "T", r.c), r.sendAsking(r.a, "T", r.b), r.a.admitAnswering(back, Same).Patient}, "[T T T T]")
 	}
 }
 
@@ -179,7 +187,7 @@ func TestAnUnnamedPatientWhoseAgeIsStruckAndRetypedKeepsOneChart(t *testing.T) {
 	r.write(r.a, "T", "correction", `{"target":%q}`, slip)
 	r.write(r.a, "T", "register", `{"age":"50"}`)
 	back := r.file(r.b, "T")
-	r.b.expect("the charts", []string{r.send(r.a, "T", r.b), r.a.admit(back).Patient}, "[T T]")
+	r.b.expect("the charts", []string{r.sendAsking(r.a, "T", r.b), r.a.admitAnswering(back, Same).Patient}, "[T T]")
 }
 
 func TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson(t *testing.T) {
@@ -213,8 +221,8 @@ func TestAnArrivalWithNoDetailsDoesNotMakeTheNextWearerTheSamePerson(t *testing.
 // sendAsEarlierRelease sends a file that names no person, as those of 0.7.0 do not.
 func (r *region) sendAsEarlierRelease(key string) string {
 	file := r.file(r.a, key)
-	file.Cover.Person, file.Cover.Opening = "", ""
-	return r.b.admit(file).Patient
+	file.Cover.Person = ""
+	return r.b.admitAnswering(file, Same).Patient
 }
 
 func TestAnEarlierReleasesSecondFileFindsAPatientWithTwoStaysWhomTheReceiverHasRenamed(t *testing.T) {

@@ -51,7 +51,7 @@ func (h *hospital) signer() Signer {
 }
 
 func (h *hospital) gather(key string) (Contents, error) {
-	return Gather(h.site(), h.server.Site, h.chart(key), Cover{From: h.server.SiteName, Made: h.Now.UnixMilli()})
+	return Gather(h.site(), h.server.Site, h.chart(key), Cover{From: h.server.SiteName, Made: h.Now.UnixMilli()}, nil)
 }
 
 func (h *hospital) refer(key string) Contents {
@@ -70,7 +70,7 @@ func (h *hospital) carryOut(in Intake, phone event.PhoneID) Intake {
 }
 
 func (h *hospital) plan(c Contents) Intake {
-	return must(Plan(Receiver{h.site(), h.server.Site, func(string) bool { return true }, h.Now.UnixMilli()}, c))
+	return must(h.planWith(c, nil))
 }
 
 func (h *hospital) admit(c Contents) Intake { return h.carryOut(h.plan(c), 1) }
@@ -226,6 +226,15 @@ func TestEveryDrawnChartArrivesWithItsAllergiesOrSaysThatItMayNot(t *testing.T) 
 	}
 }
 
+func TestAnAllergyThatIsToNoDrugArrivesAsSuch(t *testing.T) {
+	from, to := twoHospitals(t)
+	from.Write(1, "P", "allergy", `{"substance":"durian","category":"no_drug"}`)
+	arrived := to.chart(to.admit(from.refer("P")).Patient).Allergies
+	if !slices.ContainsFunc(arrived, func(a drugs.Allergy) bool { return a.Substance == "durian" && a.Category == drugs.NoDrug }) {
+		t.Errorf("the allergies arrive as %+v", arrived)
+	}
+}
+
 func TestAWrongCodeOrADamagedFileIsRefused(t *testing.T) {
 	from, to := twoHospitals(t)
 	contents := must(from.gather("P"))
@@ -235,7 +244,7 @@ func TestAWrongCodeOrADamagedFileIsRefused(t *testing.T) {
 		return fmt.Sprint(english.Error(err))
 	}
 	from.expect("as somebody types it", refusal(made.File, " "+strings.ToLower(strings.NewReplacer("-", " ", "0", "O").Replace(made.Code))), nil)
-	from.expect("another code", refusal(made.File, newCode()), "that is not this file's code, so nothing was taken in")
+	from.expect("another code", refusal(made.File, NewCode()), "that is not this file's code, so nothing was taken in")
 	for i := range made.File {
 		changed := bytes.Clone(made.File)
 		changed[i] ^= 1

@@ -8,11 +8,10 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
-	"lifeboat/internal/clinic/stays"
 )
 
 // This file decides whether a file and a chart are of one person. Only a registration that both have can show that: two people
-// can have one wristband number and one name, and care can be typed on the wrong chart.
+// can have one wristband number and one name, and care can be typed on the wrong chart. Where they cannot, questions.go asks.
 
 // A verdict says how surely a chart is that of a file's patient.
 type verdict int
@@ -21,6 +20,7 @@ const (
 	unrelated verdict = iota
 	disputed          // the evidence is mixed, so staff must decide
 	joined            // somebody has taken the two people for one, and nothing says otherwise
+	described         // the registration of the file's person is on the chart, as its patient's
 	identical         // both were opened for one registration
 )
 
@@ -28,7 +28,6 @@ const (
 type likeness struct {
 	identity.Identity
 	self          string          // the registration of the person whom it is for
-	opening       string          // as in Cover
 	registrations []string        // all that it knows of, from merged wristbands and other sites too
 	unregistered  []string        // those that a site has struck
 	others        []string        // those of the people whom a site has told this one from
@@ -39,9 +38,8 @@ type likeness struct {
 	candidates int
 
 	// These are a chart's alone.
-	first     identity.Identity // whom it was first said to be of
-	described []string          // the persons whose details were written on it
-	settled   []string          // those who were taken in apart from it, and whom staff then merged with it
+	described []string // the persons whose details were written on it
+	settled   []string // those who were taken in apart from it, and whom staff then merged with it, or who staff said are its patient
 }
 
 // compare weighs a file against a chart.
@@ -53,27 +51,26 @@ func compare(file, chart likeness) verdict {
 		return disputed
 	}
 	guessed := file.candidates > 1 || chart.candidates > 1
+	related := slices.ContainsFunc(file.registrations, chart.knows) || slices.ContainsFunc(chart.registrations, file.knows)
 	switch {
-	case !slices.ContainsFunc(file.registrations, chart.knows) && !slices.ContainsFunc(chart.registrations, file.knows):
+	case !related && file.earlier && shareAny(file, chart, slices.Collect(maps.Keys(file.stands))):
+		return disputed
+	case !related:
 		return unrelated
 	case file.self == chart.self && !file.struck(file.self) && !chart.struck(chart.self) && !guessed:
 		return identical
 	case slices.Contains(chart.settled, file.self) && !chart.struck(file.self):
 		return joined
-	case guessed && toldApart(file, chart):
-		return joinedIf(identity.Retyped(file.Identity, chart.Identity) || file.self == chart.self && identity.Retyped(file.Identity, chart.first))
-	case file.denies(chart.self) || slices.ContainsFunc(chart.described, file.denies) || chart.denies(file.self):
+	case guessed && toldApart(file, chart), file.denies(chart.self) || slices.ContainsFunc(chart.described, file.denies) || chart.denies(file.self):
 		return disputed
 	case slices.Contains(chart.described, file.self) && !file.struck(file.self):
-		return joined
-	case describedLater(file, chart):
-		return joined
+		return described
 	case toldApart(file, chart):
 		return disputed
 	case chart.self == "": // it is all struck, and nobody has had the wristband since
 		return joinedIf(chart.knows(file.self))
 	case file.replaces(chart) || chart.replaces(file):
-		return joinedIf(identity.Retyped(file.Identity, chart.Identity))
+		return disputed
 	}
 	return joinedIf(shareAny(file, chart, slices.Concat(file.registrations, chart.registrations)))
 }
@@ -85,16 +82,6 @@ func toldApart(a, b likeness) bool {
 
 func denied(a, b likeness) bool {
 	return slices.ContainsFunc(a.registrations, b.denies) || slices.ContainsFunc(b.registrations, a.denies)
-}
-
-// describedLater reports whether both began with one record that described nobody. Whatever each site has filled in since
-// is then a change of details. A file of 0.7.0 does not say, but one that describes nobody may share other care.
-func describedLater(file, chart likeness) bool {
-	nobody := identity.Identity{}
-	if file.earlier && file.Identity == nobody && chart.first == nobody && len(file.registrations) == 1 && len(chart.unregistered) == 0 {
-		return shareAny(file, chart, slices.Collect(maps.Keys(file.stands))) && !denied(file, chart)
-	}
-	return file.opening != "" && file.opening == chart.opening && !denied(file, chart)
 }
 
 // shareAny reports whether one of some records stands in both.
@@ -133,7 +120,7 @@ func (l *likeness) replaces(other likeness) bool {
 
 // likeness reads a file.
 func (c Contents) likeness() likeness {
-	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), opening: c.Cover.Opening, earlier: c.Cover.Person == "", stands: map[string]bool{}}
+	l := likeness{self: cmp.Or(c.Cover.Person, record.Original(c.Arrival.Origin)), earlier: c.Cover.Person == "", stands: map[string]bool{}}
 	l.Update(c.Arrival.draft())
 	l.add(l.self, record.KindRegister, true)
 	l.unregister(c.Cover.Unregistered...)
@@ -155,9 +142,6 @@ func (c Contents) likeness() likeness {
 // fieldPerson is where a file's cover, and each registration that it writes, keep its Person.
 const fieldPerson = "referred_person"
 
-// fieldOpening is where the arrival that begins a chart keeps its file's Opening.
-const fieldOpening = "referred_opening"
-
 // person is original, but gives a file's Person for its cover and its registrations.
 func (s siteID) person(r *record.Record) string {
 	return cmp.Or(cmp.Or(r.Referred(), r).Field(fieldPerson), s.original(r))
@@ -167,13 +151,12 @@ func (s siteID) person(r *record.Record) string {
 func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likeness {
 	l, first := likeness{Identity: p.Identity, stands: map[string]bool{}, moved: map[string]bool{}}, opener(p)
 	if first != nil {
-		l.self, l.opening = s.person(first), s.opening(p.Timeline, first)
-		l.first.Update(first)
+		l.self = s.person(first)
 		l.add(l.self, record.KindRegister, true)
 	}
 	for _, r := range p.Timeline {
 		name, inner := s.person(r), cmp.Or(r.Referred(), r)
-		if !isWithdrawal(r) {
+		if !r.IsWithdrawal() {
 			l.add(name, inner.Kind, !r.Struck)
 		} else if r.Stands() && inner.Field("why") == whyMoved {
 			l.moved[name] = true
@@ -191,7 +174,7 @@ func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likenes
 		case r.Kind == record.KindReferralReceived && r.Stands():
 			l.unregister(texts(r, "unregistered")...)
 			l.others = record.Tail(appendNew(l.others, texts(r, "others")...), mostWristbands)
-			if slices.ContainsFunc(texts(r, record.FieldMayBe), func(key string) bool { return slices.Contains(p.Keys, key) }) {
+			if r.Field(fieldSame) == "true" || slices.ContainsFunc(texts(r, record.FieldMayBe), func(key string) bool { return slices.Contains(p.Keys, key) }) {
 				l.settled = append(l.settled, name)
 			}
 		}
@@ -200,29 +183,6 @@ func (s siteID) likeness(p *clinic.Patient, relatives []*clinic.Patient) likenes
 		s.addRelative(&l, other)
 	}
 	return l
-}
-
-// opening gives a chart's Opening. It has none once the wristband may have changed hands: a name has been struck, records have been
-// split off, or a patient has left or another has arrived before the details were filled in.
-func (s siteID) opening(timeline record.History, details *record.Record) string {
-	lostName := func(r *record.Record) bool {
-		return r.Kind == record.KindRegister && r.Struck && r.Field("name", "alias") != ""
-	}
-	switch {
-	case slices.ContainsFunc(timeline, lostName) || len(timeline.Of(record.KindSplit)) > 0 || details.Kind != record.KindRegister:
-		return ""
-	case details.Admits():
-		return details.Field(fieldOpening)
-	}
-	before := slices.DeleteFunc(slices.Clone(timeline[:slices.Index(timeline, details)]), func(r *record.Record) bool { return r.Band() != details.Band() })
-	first := firstOfCare(before)
-	anotherStay := func(r *record.Record) bool {
-		return r.Kind == record.KindDischarge && r.Stands() || r != first && r.Field("stay") == stays.New
-	}
-	if first == nil || first.Struck || len(before.Of(record.KindRegister)) > 1 || slices.ContainsFunc(before, anotherStay) || anotherStay(details) {
-		return ""
-	}
-	return s.person(first)
 }
 
 // addRelative notes whom staff have told a patient from, and the registration that they had on that wristband, if any.

@@ -34,7 +34,7 @@ func (g *gatherer) addWithdrawals(others []*clinic.Patient) {
 		if last := here.facts[f].Last(); r == last && (r.Kind == record.KindTask || r.Kind == record.KindTriage || r.Kind == record.KindVitals) {
 			repeat = false // what stands is an earlier stay's
 		}
-		if !repeat && !isWithdrawal(r) && !record.OfFile(r.Origin()) && (r.Movable() || r.Stops() || r.Declines()) {
+		if !repeat && !r.IsWithdrawal() && !record.OfFile(r.Origin()) && (r.Movable() || r.Stops() || r.Declines()) {
 			withdraw(g.id.abroad(r.Identity()), by, why)
 		}
 	}

@@ -2,6 +2,7 @@ package referral
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,11 +18,14 @@ const mostWristbands = 48
 
 // A placing says which chart a file goes on.
 type placing struct {
-	chart   *clinic.Patient
-	twins   []*clinic.Patient // other charts of the same patient, and unused wristbands of theirs, to be merged into it
-	wearers []*clinic.Patient // charts in care that one of the patient's wristbands opens, and that stay apart
-	doubted []string          // the wristbands of charts that may be the patient's, and that stay apart
-	notice  phrase.Phrase     // why the chart has not the sender's wristband
+	chart     *clinic.Patient
+	twins     []*clinic.Patient // other charts of the same patient, and unused wristbands of theirs, to be merged into it
+	wearers   []*clinic.Patient // charts in care that one of the patient's wristbands opens, and that stay apart
+	doubted   []string          // the wristbands of charts that may be the patient's, and that stay apart
+	questions []Person          // the charts that staff are asked about, or have answered for
+	same      bool              // they said that one is the patient's
+	apart     []string          // the marks of those that they said are not
+	notice    phrase.Phrase     // why the chart has not the sender's wristband
 }
 
 func keyOfChart(p *clinic.Patient) string { return cmp.Or(p.MergedInto, p.Key) }
@@ -32,6 +36,7 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 	if err != nil {
 		return at, err
 	}
+	theirs, doubted = at.ask(idOf(to.Key), c, to.Answers, theirs, doubted, strangers)
 	worn, err := to.Site.Patient(c.Cover.Wristband)
 	if err != nil {
 		return at, err
@@ -53,16 +58,11 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 			at.notice = phrase.Say("referral.wristbandUsed", "theirs", worn.Key, "ours", at.chart.Key)
 		}
 	}
-	wears := func(key string) bool {
-		return slices.ContainsFunc(c.worn(), func(own string) bool { return record.KeyOf(own) == record.KeyOf(key) })
-	}
 	for _, p := range doubted {
 		key := idOf(to.Key).sharedWristband(p, c.likeness())
 		at.doubted = append(at.doubted, key)
 		at.notice = phrase.Join(" ", at.notice, phrase.When(len(theirs) == 0, clinic.MayBeOnePerson(key)+"."))
 	}
-	strangers = slices.DeleteFunc(strangers, func(p *clinic.Patient) bool { return !slices.ContainsFunc(p.Keys, wears) })
-	at.wearers = slices.DeleteFunc(append(strangers, doubted...), func(p *clinic.Patient) bool { return !p.InCare() })
 	links, err := to.links(c, append(slices.Clone(at.twins), at.chart))
 	at.twins = append(at.twins, links...)
 	return at, err
@@ -109,11 +109,15 @@ func parted(a, b *clinic.Patient) bool {
 func (to Receiver) search(c Contents) (theirs, doubted, strangers []*clinic.Patient, _ error) {
 	found, file := map[verdict][]*clinic.Patient{}, c.likeness()
 	likenesses := map[*clinic.Patient]likeness{}
-	keys, met := c.Wristbands(), map[string]bool{}
-	for i := 0; i < len(keys) && i < 2*mostWristbands; i++ { // the list grows
+	named := slices.Sorted(maps.Keys(to.Answers))
+	keys, met := appendNew(c.Wristbands(), named...), map[string]bool{}
+	for i := 0; i < len(keys) && i < 2*mostWristbands+len(named); i++ { // the list grows
 		p, err := to.Site.Patient(keys[i])
 		if err != nil {
 			return nil, nil, nil, err
+		}
+		if p.Records == 0 && slices.Contains(named, keys[i]) {
+			return nil, nil, nil, phrase.Error("referral.noSuchChart", "wristband", keys[i])
 		}
 		if p.Records > 0 {
 			keys = appendNew(keys, record.Head(spares(keys[i]), 2)...)
@@ -130,8 +134,13 @@ func (to Receiver) search(c Contents) (theirs, doubted, strangers []*clinic.Pati
 			keys = appendNew(keys, leadsFrom(p)...)
 		}
 	}
-	for _, p := range slices.Concat(found[identical], found[joined]) { // a file from before two people were told apart fits both
-		if slices.ContainsFunc(theirs, func(own *clinic.Patient) bool { return parted(own, p) || toldApart(likenesses[own], likenesses[p]) }) {
+	// A file from before two people were told apart fits both. It joins neither to a chart that staff have said is the patient's.
+	confirmed := slices.DeleteFunc(slices.Concat(found[disputed], found[unrelated]), func(p *clinic.Patient) bool { return to.Answers.about(p) != Same })
+	for _, p := range slices.Concat(found[identical], found[described], found[joined]) {
+		apart := func(own *clinic.Patient) bool {
+			return parted(own, p) || toldApart(likenesses[own], likenesses[p]) || idOf(to.Key).toldFrom([]*clinic.Patient{own}, p)
+		}
+		if answer := to.Answers.about(p); answer != "" && answer != Same || slices.ContainsFunc(slices.Concat(confirmed, theirs), apart) {
 			found[disputed] = append(found[disputed], p)
 		} else {
 			theirs = append(theirs, p)

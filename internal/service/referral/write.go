@@ -28,6 +28,7 @@ type writer struct {
 	used        map[copyName]bool // those on the chart, and those written since
 	withdrawn   map[string]bool   // the originals that the file withdraws
 	latestSigns map[fact]bool
+	items       map[fact]bool // those that have been taken from this file
 	stay        event.ID
 	newStay     bool
 }
@@ -39,7 +40,7 @@ func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, e
 }
 
 func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, error)) *writer {
-	w := &writer{Intake: in, submit: submit, stay: in.chart.Stay, used: maps.Clone(in.here.origins), withdrawn: map[string]bool{}}
+	w := &writer{Intake: in, submit: submit, stay: in.chart.Stay, used: maps.Clone(in.here.origins), withdrawn: map[string]bool{}, items: map[fact]bool{}}
 	c := in.contents
 	for _, l := range c.History {
 		if l.withdraws() {
@@ -58,7 +59,14 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 		w.count(func() { w.arrive(ward) })
 	}
 	for _, l := range c.History {
-		w.count(func() { w.takeHistory(l) })
+		switch picture := c.pictureOf(l); {
+		case picture != nil:
+			w.count(func() { w.takePicture(l, picture) })
+		case l.isOfList():
+			w.count(func() { w.takeItem(l) })
+		default:
+			w.count(func() { w.takeHistory(l) })
+		}
 	}
 	w.latestSigns = c.latestSigns()
 	taken := map[fact]bool{}
@@ -104,11 +112,18 @@ func (w *writer) writeOn(kind string, body fields, keys ...string) (id event.ID)
 	for _, key := range keys {
 		write.Entities = append(write.Entities, event.Entity{Type: record.PatientType, Key: key})
 	}
+	return w.send(write)
+}
+
+// send makes a write, unless one has failed.
+func (w *writer) send(write event.Write) (id event.ID) {
 	if w.writes++; w.err == nil {
 		id, w.err = w.submit(write)
 	}
 	return id
 }
+
+func (w *writer) fail(err error) { w.err = cmp.Or(w.err, err) }
 
 // write puts a record on the patient's chart, in their present stay unless it names another.
 func (w *writer) write(kind string, body fields) event.ID {
@@ -126,6 +141,9 @@ func (w *writer) pointWearersHere(carer string) {
 		told := w.chart.InCare() && slices.ContainsFunc(wearer.LastStay.Records.Of(record.KindTask), points)
 		if !told && !slices.ContainsFunc(wearer.Open.Recorded, open) {
 			body := fields{"task": tasks.Referral, "text": w.Patient, "stay": wearer.Stay, "by": carer, "made": w.Cover.Made}
+			if slices.ContainsFunc(w.doubted, func(key string) bool { return hasWristband(wearer, key) }) {
+				body[record.FieldMayBe] = []string{w.Patient} // what it shows may since have been corrected
+			}
 			w.writeOn(record.KindTask, body, wearer.Key)
 		}
 	}
@@ -302,6 +320,12 @@ func (w *writer) writeCover(carer string) {
 	body[record.FieldBehind] = w.behind
 	if len(w.doubted) > 0 {
 		body[record.FieldMayBe] = w.doubted
+	}
+	if w.same {
+		body[fieldSame] = true
+	}
+	if len(w.apart) > 0 {
+		body[fieldDifferent] = w.apart
 	}
 	body[fieldWristbands], body[record.FieldSaw] = w.contents.everWorn(), w.seenBySender()
 	for name, value := range gjson.ParseBytes(text).Map() {

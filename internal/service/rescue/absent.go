@@ -42,7 +42,7 @@ func (im *importer) checkAbsent(ctx context.Context, survey Survey) error {
 			"export of this site itself with --as-new. With --as-new this file is taken too, but its old records would go last, and " +
 			"could replace later ones in charts")
 	}
-	return fmt.Errorf("nothing was imported: %d of its events are this site's own, from pages that have not come back. Charts would "+
+	return fmt.Errorf("nothing was imported: %d of its events were here, in pages that have not come back. Charts would "+
 		"take them in their old order, but they would get new positions, and the gap would stay. Bring back the phones that have those "+
 		"pages; or, if they are lost for good, give --as-new", absent.Len())
 }

@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
@@ -16,15 +17,27 @@ type carried struct {
 	by event.PhoneID
 }
 
-// addCarried adds, as further outboxes, the writes that the phones held for others. It believes them as a server would.
-// It returns the ids of those that it added, and of those that could not be unlocked.
-func (p *Pool) addCarried() (added map[event.ID]bool, locked stretch.Ranges) {
-	added = map[event.ID]bool{}
-	digests := map[event.ID]event.Hash{}
-	for _, e := range slices.Concat(p.outboxes...) {
-		digests[e.ID] = stretch.Digest(&e)
+// An offer is a write that some phone has with no seal.
+type offer struct {
+	event.Event
+	by event.PhoneID
+}
+
+// offers is the writes of the outboxes, and those that the phones held for others, interleaved by their phones' clocks.
+// It also gives the ids of those that could not be unlocked.
+func (p *Pool) offers() (_ []offer, locked stretch.Ranges) {
+	var lists [][]offer
+	inOutbox := map[event.Hash]bool{}
+	for _, outbox := range p.outboxes {
+		var list []offer
+		for _, e := range outbox {
+			list = append(list, offer{Event: e, by: e.ID.Phone})
+			inOutbox[stretch.Digest(&e)] = true
+		}
+		lists = append(lists, list)
 	}
-	byBoot := map[event.ID][]event.Event{}
+	byBoot := map[event.ID][]offer{}
+	fromTrusted := map[event.Hash]bool{} // a write may be on thirty phones, and one that is believed will do
 	for _, s := range p.carried {
 		author, enrolled := p.roster.EverEnrolled(s.IDs.Phone)
 		if s.Locked != nil && s.IDs.Valid() && s.IDs.Len() <= stretch.MaxWrites {
@@ -36,26 +49,23 @@ func (p *Pool) addCarried() (added map[event.ID]bool, locked stretch.Ranges) {
 			p.report.Damage = append(p.report.Damage, fmt.Sprintf("a copy of the writes from %s on is not signed by a phone of the site", s.IDs.At(s.IDs.From)))
 			continue
 		}
+		holder, listed := p.roster.Member(s.by)
 		for _, e := range chain.Events {
 			digest := stretch.Digest(&e)
-			switch known, met := digests[e.ID]; {
-			case met && known != digest:
-				p.report.Aside = append(p.report.Aside, e.ID)
-			case p.keepOut(e, p.roster.Doubts(e.ID, s.by)):
-			case !met:
-				digests[e.ID], added[e.ID] = digest, true
-				byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], e)
+			if !fromTrusted[digest] && (author.Revoked || !inOutbox[digest]) { // a holder may be believed where a revoked author is not
+				fromTrusted[digest] = listed && !holder.Revoked
+				byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], offer{Event: e, by: s.by})
 			}
 		}
 	}
 	for _, boot := range slices.SortedFunc(maps.Keys(byBoot), event.ID.Compare) {
-		slices.SortFunc(byBoot[boot], func(a, b event.Event) int { return a.ID.Compare(b.ID) })
-		p.outboxes = append(p.outboxes, byBoot[boot])
+		slices.SortStableFunc(byBoot[boot], func(a, b offer) int { return a.ID.Compare(b.ID) })
+		lists = append(lists, byBoot[boot])
 	}
-	slices.SortFunc(p.report.Aside, event.ID.Compare)
-	p.report.Aside = slices.Compact(p.report.Aside)
-	return added, locked
+	return byTime(lists), locked
 }
+
+func (o *offer) source() review.Source { return review.Source{Phone: o.by, Thorough: true} }
 
 // notHeld is those of some writes that a ledger lacks.
 func notHeld(l *ledger.Ledger, ids stretch.Ranges) (lacked stretch.Ranges) {

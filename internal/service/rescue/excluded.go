@@ -1,11 +1,14 @@
 package rescue
 
 import (
+	"errors"
+	"maps"
 	"slices"
 
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/format/held"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -25,7 +28,7 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry, named []event.I
 			_, inTime := p.roster.Sealer(r.Seal.Signer(), e.Position.Span())
 			switch {
 			case e.Body == nil:
-				if !p.roster.Salvaged().Has(e.Position) && void.Has(e.Position) {
+				if !p.roster.Salvaged().Has(e.Position) && !e.IsWrapper() && void.Has(e.Position) {
 					named = append(named, e.ID)
 				}
 			case inTime && !void.Has(e.Position) && !disavowed.Has(e.Position):
@@ -38,22 +41,80 @@ func (p *Pool) sortOutExcluded() (valid, doubtful []event.Entry, named []event.I
 	return eachOnce(valid), eachOnce(append(doubtful, p.openDockets()...)), named
 }
 
-// openDockets returns their events that have void positions. It puts the others with the unstamped writes for review.
-func (p *Pool) openDockets() (void []event.Entry) {
+// openDockets returns their events, at their void positions if they have any.
+func (p *Pool) openDockets() (held []event.Entry) {
 	for _, r := range p.dockets {
 		entries, err := r.Open()
 		if err != nil {
 			p.report.Damage = append(p.report.Damage, "records for review: "+err.Error())
 		}
 		for _, e := range entries {
-			if at, had := e.CutVoidStamp(); had {
-				void = append(void, event.Entry{Event: e.Event, Position: at})
-			} else {
-				p.keepOut(e.Event, true)
-			}
+			at, _ := e.CutVoidStamp()
+			held = append(held, event.Entry{Event: e.Event, Position: at})
 		}
 	}
-	return void
+	return held
+}
+
+// holdAll holds some entries for review, the records in their wrappers and in the history's, and the history's twins. It
+// gives those that have positions, under the ids that they go by.
+func holdAll(queue *review.Queue, entries []event.Entry) (stamped []event.Entry, _ error) {
+	for read := queue.ReadWrappers(); read != nil; read = queue.ReadWrappers() {
+		records, err := queue.Unwrap(read())
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, records...)
+	}
+	for find := queue.FindTwins(); find != nil; find = queue.FindTwins() {
+		found, err := find()
+		if err = errors.Join(err, queue.HoldTwins(found)); err != nil {
+			return nil, err
+		}
+	}
+	var excluded held.Unwrapper
+	for _, e := range entries {
+		for complete := true; complete && e.IsWrapper(); {
+			if e, _, complete = excluded.Add(&e); e.Position.Seq == 0 {
+				e.Position, _ = e.CutVoidStamp()
+			}
+		}
+		if e.Body == nil || e.IsWrapper() {
+			continue
+		}
+		id, err := queue.Hold(&e.Event)
+		if err != nil {
+			return nil, err
+		}
+		if e.ID = id; e.Position.Seq != 0 && queue.Has(id) {
+			stamped = append(stamped, e)
+			queue.HoldEntries([]event.Entry{e}) // so that a copy of it gets no second position
+		}
+	}
+	return eachOnce(stamped), nil
+}
+
+// withUnstamped adds those of some held events that have no entry, in order of time, at made-up positions from a first.
+func withUnstamped(entries []event.Entry, held []event.Event, next event.Position) []event.Entry {
+	stamped := map[event.ID]bool{}
+	for i := range entries {
+		stamped[entries[i].ID] = true
+	}
+	byBoot := map[event.ID][]offer{}
+	for _, e := range held {
+		if !stamped[e.ID] {
+			byBoot[e.ID.OfBoot()] = append(byBoot[e.ID.OfBoot()], offer{Event: e})
+		}
+	}
+	var boots [][]offer
+	for _, boot := range slices.SortedFunc(maps.Keys(byBoot), event.ID.Compare) {
+		boots = append(boots, byBoot[boot])
+	}
+	for _, o := range byTime(boots) {
+		entries = append(entries, event.Entry{Event: o.Event, Position: next})
+		next.Seq++
+	}
+	return entries
 }
 
 func eachOnce(entries []event.Entry) []event.Entry {

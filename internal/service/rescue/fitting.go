@@ -5,8 +5,8 @@ import (
 	"math"
 	"sort"
 
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/model/event"
 )
 

@@ -9,10 +9,11 @@ import (
 
 // origins is what the roster says of where a site's records came from.
 type origins struct {
-	founded  int64 // in Unix seconds
-	own      map[event.PhoneID]bool
-	imported map[event.PhoneID]string // releases up to 0.5.0 did not put these on the roster
-	later    map[event.PhoneID]bool   // those of them that the first import to do so did not have
+	founded   int64 // in Unix seconds
+	own       map[event.PhoneID]bool
+	imported  map[event.PhoneID]string // releases up to 0.5.0 did not put these on the roster
+	continued event.Spans
+	later     map[event.PhoneID]bool // those of them that the first import to do so did not have
 }
 
 var errOwnRecord = errors.New("the site's own records begin here")
@@ -24,6 +25,9 @@ func (o origins) formerPhones(snapshot *server.Snapshot) (map[event.PhoneID]bool
 	kin := kinship{firstAt: map[event.PhoneID]event.Position{}}
 	noted := false
 	err := snapshot.History(func(e *event.Entry) error {
+		if o.later[e.ID.Phone] && o.continued.Has(e.Position) { // the terms of two sites can alternate
+			return nil
+		}
 		if o.own[e.ID.Phone] || o.later[e.ID.Phone] || e.ID.Phone == 0 && e.Time >= o.founded*1000 {
 			return errOwnRecord
 		}

@@ -17,17 +17,24 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 
 // recordExtent puts on the roster how much history the former site had, before any of it is stamped. The site then says
 // what it lacks, whether the file had gaps or the import is cut short.
-func recordExtent(s *server.Server, survey Survey) error {
-	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked}
+func recordExtent(s *server.Server, survey Survey, inPlace event.Spans) error {
+	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked, InPlace: inPlace}
 	if isOwn := len(record.Extent) < len(survey.Extent); !isOwn {
 		record.KeptOut = s.Roster().NewsIn(survey.Extent, survey.KeptOut)
 	} else if lacked := record.Locked; lacked != nil && s.AccountsFor(lacked.IDs) { // or they would be counted twice
 		record.Extent, record.Locked = record.Extent.Minus(record.Extent.OfTerm(lacked.StandIns)), nil
 	}
+	known := s.Roster().BlindSpells()
+	for _, spell := range survey.BlindSpells { // the site judges its own afresh, since their phones may have been found
+		if !isOwnTerm(s, spell.Before) && !slices.ContainsFunc(known, func(k roster.BlindSpell) bool { return k.Before == spell.Before }) {
+			record.BlindSpells = append(record.BlindSpells, spell)
+		}
+	}
 	_, recorded := s.Roster().ImportStart(record.Extent)
-	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0 || !record.KeptOut.IsZero()
+	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0 || !record.KeptOut.IsZero() ||
+		len(inPlace.Minus(s.Roster().Continued())) > 0 || len(record.BlindSpells) > 0
 	// What 0.6.0 imported has no notes, so it would all seem to be missing.
-	if !isNews || !recorded && isOfAnImportedSite(s, survey) {
+	if !isNews || !recorded && len(inPlace) == 0 && isOfAnImportedSite(s, survey) {
 		return nil
 	}
 	return s.RecordImport(record)
@@ -57,12 +64,15 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	isNews := false
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
-		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(s.UnlockedSince()).Intersect(gaps)
+		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(im.survey.Unused).Union(s.UnlockedSince()).Intersect(gaps)
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
-		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0
+		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0 ||
+			len(s.Roster().Unfinished()) > 0
 	})
-	if err == nil && len(left) > 0 {
+	if len(left) > 0 && len(im.inPlace) > 0 {
+		record.LastGap = left[len(left)-1].Last()
+	} else if err == nil && len(left) > 0 {
 		if err = im.findEarlierImport(ctx); err == nil {
 			record.LastGap = im.fitting.placeOf(left[len(left)-1].Last()).Position
 		}

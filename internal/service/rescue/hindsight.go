@@ -15,9 +15,12 @@ type hindsight struct {
 	discredited event.Spans // former positions
 	valid       event.Spans // those that the file knows to be stamped, and not void
 	// unknown is the positions of the file's site that only other files have.
-	unknown event.Spans
+	unknown   event.Spans
+	continued event.Spans
 	// toldAt is where in this history the site first heard of each revoked phone. Later lines were judged as they came.
 	toldAt map[event.PhoneID]event.Position
+	// before is the same for lines that kept their positions: the extent of the files that came earlier.
+	before map[event.PhoneID]event.Spans
 }
 
 // flagDiscredited flags what an earlier file brought into the history, and this one shows may be a thief's. It cannot be
@@ -37,7 +40,7 @@ func (im *importer) flagDiscredited(ctx context.Context) error {
 	var ids []event.ID
 	sound := event.SpansOf(im.sound...)
 	judge := func(e *event.Entry) {
-		if !sound.Has(e.Position) && (h.doubtsStamp(e) || h.doubtsAuthor(e)) {
+		if !sound.Has(e.Position) && !slices.ContainsFunc(e.Again, sound.Has) && (h.doubtsStamp(e) || h.doubtsAuthor(e)) {
 			ids = append(ids, e.ID)
 		}
 	}
@@ -53,14 +56,6 @@ func (im *importer) flagDiscredited(ctx context.Context) error {
 	return errors.Join(err, refused)
 }
 
-func (im *importer) noteSound(at event.Position) {
-	if n := len(im.sound) - 1; n >= 0 && im.sound[n].Term == at.Term && im.sound[n].To+1 == at.Seq {
-		im.sound[n].To++
-	} else {
-		im.sound = append(im.sound, at.Span())
-	}
-}
-
 func (im *importer) lookBack(s *server.Server) hindsight {
 	r, extent := s.Roster(), im.survey.Extent
 	h := hindsight{
@@ -69,11 +64,13 @@ func (im *importer) lookBack(s *server.Server) hindsight {
 		valid:       extent.Minus(im.survey.KeptOut.Void),
 		unknown:     r.ImportedWith(extent).Minus(extent),
 		toldAt:      map[event.PhoneID]event.Position{},
+		before:      map[event.PhoneID]event.Spans{},
+		continued:   r.Continued(),
 	}
 	for _, phone := range im.survey.KeptOut.Phones {
 		_, wrote := r.FormerWards()[phone]
 		if told, revoked := r.ToldOfRevoked(phone); revoked && wrote {
-			h.toldAt[phone] = told.Start
+			h.toldAt[phone], h.before[phone] = told.Start, r.ImportedBefore(told)
 		}
 	}
 	return h
@@ -82,7 +79,7 @@ func (im *importer) lookBack(s *server.Server) hindsight {
 // doubtsStamp reports whether only a revoked server may have stamped an entry. One that has been stamped since was accepted,
 // unless the file says that it was rejected.
 func (h hindsight) doubtsStamp(e *event.Entry) bool {
-	former := e.FormerPositions()
+	former := h.stampsOf(e)
 	if !slices.ContainsFunc(former, h.discredited.Has) || slices.ContainsFunc(former, h.valid.Has) {
 		return false
 	}
@@ -91,9 +88,15 @@ func (h hindsight) doubtsStamp(e *event.Entry) bool {
 
 // doubtsAuthor reports whether an entry is a revoked phone's, and has no stamp that its revokers knew of.
 func (h hindsight) doubtsAuthor(e *event.Entry) bool {
-	if told, revoked := h.toldAt[e.ID.Phone]; !revoked || !e.Position.Before(told) {
+	told, revoked := h.toldAt[e.ID.Phone]
+	if !revoked || !e.Position.Before(told) || h.continued.Has(e.Position) && !h.before[e.ID.Phone].Has(e.Position) {
 		return false
 	}
-	former := e.FormerPositions()
+	former := h.stampsOf(e)
 	return len(former) == 0 || slices.ContainsFunc(former, h.unknown.Has) && !slices.ContainsFunc(former, h.valid.Has)
+}
+
+// stampsOf is the positions that an entry's event had at former sites, the oldest first.
+func (h hindsight) stampsOf(e *event.Entry) []event.Position {
+	return append(e.FormerPositions(), slices.DeleteFunc(slices.Clone(e.Again), func(at event.Position) bool { return !h.continued.Has(at) })...)
 }

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lifeboat/internal/core/order"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
@@ -20,8 +20,11 @@ import (
 const (
 	batchEvents = 512
 	batchBytes  = 256 << 10
-	maxUnsafe   = 16 << 10
-	pollEvery   = 25 * time.Millisecond
+	// Each batch that keeps its positions takes a record of the roster, which every phone keeps.
+	inPlaceEvents = 2048
+	inPlaceBytes  = 1 << 20
+	maxUnsafe     = 16 << 10
+	pollEvery     = 25 * time.Millisecond
 )
 
 // A Site is a running server.
@@ -30,11 +33,11 @@ type Site interface {
 	Do(ctx context.Context, f func(*server.Server)) error
 }
 
-// Import stamps the events of an export in order, and returns how many there were once every one is safe.
+// Import takes the events of an export into the history, and returns how many there were once every one is safe.
 // It gives up when none has become safe for as long as its patience. Running it again imports nothing twice.
 //
-// Each event keeps the bytes that its author wrote. The server notes on it the positions that it had, by which the others
-// name it, and where it belongs if that is earlier than its new position.
+// Each event keeps the bytes that its author wrote and, as a rule, its position (inplace.go). If it must be stamped again, the
+// server notes on it the positions that it had, by which the others name it, and where it belongs.
 func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
 	im := importer{site: site, patience: patience, survey: survey, heldIDs: map[event.ID]bool{}}
 	if err := im.checkPhones(ctx); err != nil {
@@ -46,11 +49,16 @@ func Import(ctx context.Context, site Site, survey Survey, export io.Reader, pat
 	if err := im.checkAbsent(ctx, survey); err != nil {
 		return 0, err
 	}
-	if err := im.findEarlierImport(ctx); err != nil {
+	if err := im.findContinuable(ctx); err != nil {
 		return 0, err
 	}
+	if len(survey.Stamps.Minus(im.inPlace)) > 0 {
+		if err := im.findEarlierImport(ctx); err != nil {
+			return 0, err
+		}
+	}
 	var misplaced []Line
-	err := im.stampAll(ctx, withoutMisplaced(Lines(export), &misplaced))
+	err := im.stampAll(ctx, withoutMisplaced(im.withoutInPlace(ctx, Lines(export)), &misplaced))
 	if err == nil && len(misplaced) > 0 {
 		im.fitsAll = true
 		err = im.findEarlierImport(ctx)
@@ -92,14 +100,17 @@ func (im *importer) awaitRoster(ctx context.Context) error {
 }
 
 type importer struct {
-	site     Site
-	patience time.Duration
-	survey   Survey
-	recorded bool       // the roster has the former site's extent, and its phones' wards
-	term     event.Term // of the last line, in the old site
-	fitting  *fitting   // nil unless some of that site's records are here already
-	fitsAll  bool       // the lines are out of order, so even one that goes last needs a place
-	oldLinks oldLinks
+	site      Site
+	patience  time.Duration
+	survey    Survey
+	inPlace   event.Spans   // see continuable
+	sealing   []event.Entry // those of a batch that keep their positions
+	undecoded event.Spans   // such positions, until the server has read them back
+	recorded  bool          // the roster has the former site's extent, and its phones' wards
+	term      event.Term    // of the last line, in the old site
+	fitting   *fitting      // nil unless some of that site's records are here already
+	fitsAll   bool          // the lines are out of order, so even one that goes last needs a place
+	oldLinks  oldLinks
 	// unnoted leads from the file's positions to this site's, for events that are here with no note of the former.
 	unnoted order.Placements
 	resent  [][]event.Position // the stamps of each line so far that had more than one
@@ -135,6 +146,23 @@ func (im *importer) stampAll(ctx context.Context, lines iter.Seq2[Line, error]) 
 		bytes = 0
 	}
 	return im.stamp(ctx, batch, maxUnsafe)
+}
+
+// findContinuable waits until the server has a term, and has read its own disk.
+func (im *importer) findContinuable(ctx context.Context) error {
+	for began, ready := time.Now(), false; ; wake.After(ctx, pollEvery) {
+		err := im.site.Do(ctx, func(s *server.Server) {
+			if ready = s.Term() != 0 && !s.Filing(); ready {
+				im.inPlace = continuable(s, im.survey)
+			}
+		})
+		if err != nil || ready {
+			return err
+		}
+		if time.Since(began) > im.patience {
+			return errors.New("nothing was imported: wait for the rebuild to end")
+		}
+	}
 }
 
 func (im *importer) checkPhones(ctx context.Context) error {
@@ -179,8 +207,11 @@ func (im *importer) stamp(ctx context.Context, batch []Line, allowed int) error 
 
 // place returns the lines that the server did not take.
 func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
+	if s.Term() == 0 && len(batch) > 0 {
+		return batch, server.ErrNotStamping
+	}
 	if !im.recorded {
-		if err := recordExtent(s, im.survey); err != nil {
+		if err := recordExtent(s, im.survey, im.inPlace); err != nil {
 			return batch, err
 		}
 		if err := errors.Join(recordStandIns(s, im.survey), s.ImportWards(im.survey.Wards)); err != nil {
@@ -208,7 +239,7 @@ func (im *importer) place(s *server.Server, batch []Line) ([]Line, error) {
 			return batch[i:], err
 		}
 	}
-	return nil, nil
+	return nil, im.sealBatch(s)
 }
 
 // placeLine has one line stamped, or held for review. It is told the former positions of which entries here have notes.
@@ -218,11 +249,20 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 			return err
 		}
 	}
+	verdict, err := s.HeldForReview().Judge(&line.Event, im.sourceOf(s, &line))
+	if err != nil {
+		return err
+	}
+	if line.inPlace {
+		if done, err := im.placeInPlace(s, line, verdict); done {
+			return err
+		}
+	}
 	isNew := !s.Has(line.ID)
 	if isNew {
 		im.settleSeen(&line)
 	}
-	if im.keepsOut(s, &line) {
+	if verdict.ForReview() || line.ForReview {
 		return im.hold(s, &line)
 	}
 	stamps := line.stamps()
@@ -249,9 +289,11 @@ func (im *importer) placeLine(s *server.Server, line Line, noted event.Spans) er
 		im.resent = append(im.resent, stamps)
 	}
 	im.unsafe = im.unsafe.Union(event.Spans{at.Span()})
-	im.noteSound(at)
+	im.sound = appendPositions(im.sound, at)
 	im.oldLinks.pass(&line)
-	im.events++
+	if !line.second {
+		im.events++
+	}
 	return nil
 }
 
@@ -278,8 +320,8 @@ func (im *importer) makeWayFor(s *server.Server, line *Line) error {
 func (im *importer) placeOf(s *server.Server, line *Line) (place event.Place, earlier bool) {
 	former := line.place.Position
 	switch {
-	case isOwnTerm(s, former.Term):
-		return line.place, former != line.Position || len(s.Absent(event.Spans{former.Span()})) > 0
+	case s.Roster().HasTerm(former.Term):
+		return line.place, former != line.Position || line.inPlace || len(s.Absent(event.Spans{former.Span()})) > 0
 	case im.fitting == nil || line.unstamped():
 		return place, false
 	case line.place.Ahead > 0: // the former site had fitted it in too, after the position before

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -11,10 +12,19 @@ import (
 // A file knows only of the revocations that its phones had heard of. So the site judges each line by what it knows itself,
 // and by what other files have told it.
 
-// keepsOut reports whether a line is for review.
-func (im *importer) keepsOut(s *server.Server, line *Line) bool {
+// sourceOf says how a line came. A write with no stamp is judged as if its own phone had brought it.
+func (im *importer) sourceOf(s *server.Server, line *Line) review.Source {
+	from := review.Source{Doubted: im.doubts(s, line), Thorough: true}
+	if line.unstamped() {
+		from.Phone = line.ID.Phone
+	}
+	return from
+}
+
+// doubts reports whether a line may be a thief's.
+func (im *importer) doubts(s *server.Server, line *Line) bool {
 	switch {
-	case line.ForReview || s.HeldForReview().KeepsOut(line.ID, !line.unstamped()):
+	case line.ForReview || s.HeldForReview().Doubts(line.ID, !line.unstamped()):
 		return true
 	case s.Has(line.ID) || s.Roster().Accepted(line.ID):
 		return false

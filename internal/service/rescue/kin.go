@@ -29,20 +29,24 @@ type Survey struct {
 	Unopened  int // restricted notes that come without their keys
 	Authors   []event.PhoneID
 	Wards     []roster.Assignment // of each, or empty
-	// Wristbands are by clinic.KeyOf. They go under the name that 0.5.0 has for another form, so that a server or a
-	// command of that release refuses the survey, where it would otherwise see no patients to check.
-	Wristbands map[string]*Wristband `json:"Patients"`
+	// Wristbands are by clinic.KeyOf.
+	Wristbands map[string]*Wristband
 	// Bags are the same for the blood that its site labelled itself.
 	Bags map[string]*Wristband `json:",omitempty"`
 	// SamePatients is the operator's word that a wristband which both sites use is one person's, and a label one bag's.
 	SamePatients bool
 	Positions    event.Spans // of the events that are not for review
+	// Stamps is those, without the made-up ones and with their events' later stamps. ReviewStamps is the positions of the rest.
+	Stamps, ReviewStamps event.Spans
+	Former               event.Spans `json:",omitempty"` // as far as any term goes in which its events had other positions
 	// Extent is every position that the export's site is known to have stamped. Inherited is the same for the sites that
 	// it had imported with gaps.
 	Extent, Inherited event.Spans
+	Unused            event.Spans           `json:",omitempty"` // those of them that hold no record
 	Locked            *roster.LockedWrites  `json:",omitempty"`
 	FormerLocked      []roster.LockedWrites `json:",omitempty"` // what some of Inherited stand for
 	KeptOut           roster.KeptOut        `json:",omitzero"`
+	BlindSpells       []roster.BlindSpell   `json:",omitempty"`
 	HasLinks          bool                  // some line says what its phone's boot followed
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
@@ -70,7 +74,7 @@ type Origin struct {
 func SurveyOf(export io.Reader) (Survey, error) {
 	survey := Survey{Wristbands: map[string]*Wristband{}, Bags: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
-	var positions []event.Span
+	var positions, stamps, reviewStamps, former []event.Span
 	reached := map[event.Term]uint32{}
 	for line, err := range Lines(export) {
 		if err != nil {
@@ -84,10 +88,15 @@ func SurveyOf(export io.Reader) (Survey, error) {
 		survey.noteExtent(&line, reached)
 		if line.ForReview {
 			survey.ForReview++
-		} else if n := len(positions) - 1; n >= 0 && positions[n].Term == line.Position.Term && positions[n].To+1 == line.Position.Seq {
-			positions[n].To++
 		} else {
-			positions = append(positions, line.Position.Span())
+			positions = appendPositions(positions, line.Position)
+		}
+		switch {
+		case line.unstamped():
+		case line.ForReview:
+			reviewStamps = appendPositions(reviewStamps, line.Position)
+		default:
+			stamps, former = appendPositions(appendPositions(stamps, line.Position), line.again...), appendPositions(former, line.former...)
 		}
 		if !authors[line.ID.Phone] {
 			authors[line.ID.Phone] = true
@@ -100,7 +109,8 @@ func SurveyOf(export io.Reader) (Survey, error) {
 			}
 		}
 	}
-	survey.Positions = event.SpansOf(positions...)
+	survey.Positions, survey.Former = event.SpansOf(positions...), event.SpansOf(former...).FromStart()
+	survey.Stamps, survey.ReviewStamps = event.SpansOf(stamps...), event.SpansOf(reviewStamps...)
 	for term, last := range reached {
 		survey.Extent = append(survey.Extent, event.Span{Term: term, From: 1, To: last})
 	}
@@ -109,11 +119,27 @@ func SurveyOf(export io.Reader) (Survey, error) {
 	return survey, nil
 }
 
+// appendPositions joins a position to the last span if it can, as it nearly always can.
+func appendPositions(spans []event.Span, positions ...event.Position) []event.Span {
+	for _, at := range positions {
+		if n := len(spans) - 1; n >= 0 && spans[n].Term == at.Term && spans[n].To+1 == at.Seq {
+			spans[n].To++
+		} else {
+			spans = append(spans, at.Span())
+		}
+	}
+	return spans
+}
+
 // noteExtent raises the last known sequence number of each term in which a line shows a position to have been stamped.
 func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
 	if line.locked != nil {
 		s.Locked = line.locked
 	}
+	if len(line.unused) > 0 {
+		s.Unused = s.Unused.Union(line.unused)
+	}
+	s.BlindSpells = append(s.BlindSpells, line.blindSpells...)
 	s.FormerLocked = append(s.FormerLocked, line.formerLocked...)
 	if !line.keptOut.IsZero() {
 		s.KeptOut = s.KeptOut.Union(line.keptOut)
@@ -180,6 +206,7 @@ func (im *importer) checkPatients(ctx context.Context, survey Survey) error {
 		err := im.site.Do(ctx, func(s *server.Server) {
 			snapshot = s.Snapshot()
 			known = origins{founded: s.Founded(), own: map[event.PhoneID]bool{}, imported: s.Roster().FormerWards(), later: s.Roster().ImportedLater()}
+			known.continued = s.Roster().Continued()
 			for _, m := range s.Roster().Members() {
 				known.own[m.Phone] = true
 			}
@@ -263,7 +290,7 @@ func foreignBands(s *server.Server, survey Survey, own map[event.PhoneID]bool) (
 func withoutImported(snapshot *server.Snapshot, bands []foreignBand, here map[event.Entity][]event.Entity) (foreign []foreignBand, _ error) {
 	var elsewhere []string
 	read := snapshot.Charts()
-	lacking := snapshot.Standing().Missing > 0 || len(snapshot.WrittenOff()) > 0
+	lacking := snapshot.Standing().Missing+snapshot.Standing().Pictures.Missing > 0 || len(snapshot.WrittenOff()) > 0
 	for _, band := range bands {
 		imported := false
 		for _, chart := range here[band.name] {

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/phonehost/lines"
@@ -32,6 +32,7 @@ type seen struct {
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
+	lines := 0
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), h.omitted)
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
@@ -41,8 +42,8 @@ func (h *History) WriteLines(w io.Writer) error {
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = export.AddOpened(line, &e.Event, h.noteKeys)
-		line = bytes.TrimSuffix(gaps.AddTo(line), []byte("}\n"))
-		gaps = export.Gaps{}
+		line = bytes.TrimSuffix(gaps.OnLine(lines).AddTo(line), []byte("}\n"))
+		lines++
 		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
@@ -80,7 +81,13 @@ type Line struct {
 	locked       *roster.LockedWrites  // likewise
 	formerLocked []roster.LockedWrites // likewise
 	keptOut      roster.KeptOut        // likewise
-	noteKey      []byte                // of a restricted note that the export opened
+	blindSpells  []roster.BlindSpell   // likewise
+	unused       event.Spans           // on its first lines
+	orderNotes   event.Fields
+	inPlace      bool // it keeps its position, and has its counts
+	counts       []uint32
+	second       bool   // it stands for a later stamp of another line's event
+	noteKey      []byte // of a restricted note that the export opened
 }
 
 // unstamped reports whether the line is a write that a rescue found in an outbox. Its position is then made up.
@@ -127,6 +134,7 @@ type lineFields struct {
 	Replaces      []event.ID
 	Shown         []event.ID
 	Fields        string
+	OrderNotes    string           `json:"order_notes"`
 	NoteKey       string           `json:"note_key"`
 	Again         []event.Position `json:"stamped_again_at"`
 	SeenAgain     []seen           `json:"seen_again"`
@@ -166,6 +174,10 @@ func parseLine(raw lines.Line) (Line, error) {
 	for _, again := range in.SeenAgain {
 		line.seenAgain = append(line.seenAgain, spansIn(again.Essential))
 	}
+	notes, err := hex.DecodeString(in.OrderNotes)
+	if line.orderNotes = event.Fields(notes); err != nil || !line.orderNotes.Valid() || export.OrderNotes(line.orderNotes) != line.orderNotes {
+		return Line{}, malformed("order_notes")
+	}
 	line.noteKey, _ = hex.DecodeString(in.NoteKey) // the import counts a note with no good key, and says so
 	if line.locked, err = in.locked(); err != nil {
 		return Line{}, err
@@ -174,6 +186,12 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, err
 	}
 	if line.keptOut, err = in.keptOut(); err != nil {
+		return Line{}, err
+	}
+	if line.blindSpells, err = in.blindSpells(); err != nil {
+		return Line{}, err
+	}
+	if line.unused, err = positionsIn("unused_positions", in.Unused); err != nil {
 		return Line{}, err
 	}
 	line.Event, err = in.event(w)

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 
-	"lifeboat/internal/core/history"
-	"lifeboat/internal/core/ledger"
-	"lifeboat/internal/core/review"
+	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/core/server/known/ledger"
+	"lifeboat/internal/core/server/rebuild/review"
+	"lifeboat/internal/core/server/stamping/arrival"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
@@ -42,7 +44,7 @@ func (h *History) showsBeginnings(term event.Term) bool {
 func (p *Pool) Merge() (*History, error) {
 	coded, codedVoid := p.decodeShares()
 	p.applyRoster()
-	onlyCarried, locked := p.addCarried()
+	offers, locked := p.offers()
 	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
 	l := site.Ledger
 	p.absorb(l)
@@ -50,8 +52,9 @@ func (p *Pool) Merge() (*History, error) {
 	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
 		return nil, err
 	}
-	waiting := byTime(p.outboxes)
-	if err := p.fillHoles(l, waiting); err != nil {
+	queue := review.OpenQueue(site, memstore.New())
+	queue.Unbounded = true
+	if err := p.fillHoles(l, queue, offers); err != nil {
 		return nil, err
 	}
 	unread := coded.Union(p.encrypted)
@@ -65,22 +68,19 @@ func (p *Pool) Merge() (*History, error) {
 	if len(p.report.Missing) == 0 {
 		p.report.MorePhones = 0
 	}
-	doubtful = p.withoutRejected(eachOnce(append(doubtful, unproved...)))
-	queue := review.OpenQueue(site, memstore.New())
 	intruded := queue.Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
-	for _, e := range waiting {
-		switch {
-		case len(l.Stamps(e.ID)) > 0:
-			continue
-		case onlyCarried[e.ID]:
-			l.StampCarried(e, 0, false)
-		default:
-			l.Stamp(e, 0, false)
-		}
-		p.report.Unstamped++
+	forReview, err := holdAll(queue, slices.Concat(doubtful, unproved))
+	if err == nil {
+		err = p.stampOffers(l, queue, offers)
 	}
+	if err != nil {
+		return nil, err
+	}
+	forReview = p.withoutRejected(notIn(l, withUnstamped(forReview, queue.Events(), l.Next())))
+	slices.SortFunc(p.report.Aside, event.ID.Compare)
+	p.report.Aside = slices.Compact(p.report.Aside)
 	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded}
 	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {
 		h.noteKeys = p.roster.NoteKeys()
@@ -88,13 +88,27 @@ func (p *Pool) Merge() (*History, error) {
 	h.forked = l.Order().Forked(h.showsBeginnings)
 	h.Events = h.view.Events()
 	h.Locked = notHeld(l, locked)
-	for i, e := range p.forReview {
-		doubtful = append(doubtful, event.Entry{Event: e, Position: event.Position{Term: unsent, Seq: uint32(p.report.Unstamped + 1 + i)}})
-	}
-	h.review = notIn(l, doubtful)
+	h.review = forReview
 	h.ForReview = len(h.review)
 	h.noteOmitted(site, queue, named)
 	return h, nil
+}
+
+// stampOffers stamps or holds each write that is not in the history yet.
+func (p *Pool) stampOffers(l *ledger.Ledger, queue *review.Queue, offers []offer) error {
+	for _, o := range offers {
+		switch admitted, err := queue.Admit(&o.Event, o.source()); {
+		case err != nil:
+			return err
+		case admitted.Verdict != arrival.Stamp || len(l.Stamps(o.ID)) > 0: // no roster has the term that they are stamped in
+			continue
+		default:
+			l.Stamp(o.Event, 0, false)
+		}
+		p.report.Unstamped++
+	}
+	queue.Rejudge(math.MaxInt)
+	return nil
 }
 
 // extend tells a history all that these phones would tell a server of what has been stamped.
@@ -136,10 +150,14 @@ func (p *Pool) absorb(l *ledger.Ledger) {
 }
 
 // fillHoles gives each entry that is only named the body from its author's outbox, or from its second stamp.
-func (p *Pool) fillHoles(l *ledger.Ledger, waiting []event.Event) error {
+func (p *Pool) fillHoles(l *ledger.Ledger, queue *review.Queue, offers []offer) error {
 	bodies, errSeconds := secondBodies(l)
-	for _, e := range waiting {
-		bodies[e.ID] = e.Body
+	for _, o := range offers {
+		if verdict, err := queue.Judge(&o.Event, o.source()); err != nil {
+			return err
+		} else if verdict == arrival.Fill && bodies[o.ID] == nil {
+			bodies[o.ID] = o.Body
+		}
 	}
 	var filled []event.Entry
 	errHoles := l.View().Holes(func(e *event.Entry) {
@@ -194,9 +212,9 @@ func secondBodies(l *ledger.Ledger) (map[event.ID][]byte, error) {
 }
 
 // byTime interleaves outboxes by their phones' clocks, and keeps each in order even where its clock went back.
-func byTime(outboxes [][]event.Event) []event.Event {
+func byTime(outboxes [][]offer) []offer {
 	type timed struct {
-		event.Event
+		offer
 		latest int64
 	}
 	var all []timed
@@ -210,9 +228,9 @@ func byTime(outboxes [][]event.Event) []event.Event {
 	slices.SortStableFunc(all, func(a, b timed) int {
 		return cmp.Or(cmp.Compare(a.latest, b.latest), cmp.Compare(a.ID.Phone, b.ID.Phone))
 	})
-	events := make([]event.Event, len(all))
+	events := make([]offer, len(all))
 	for i, t := range all {
-		events[i] = t.Event
+		events[i] = t.offer
 	}
 	return events
 }

@@ -39,15 +39,30 @@ func (in *lineFields) formerLocked() (all []roster.LockedWrites, _ error) {
 	return all, nil
 }
 
-func (in *lineFields) keptOut() (roster.KeptOut, error) {
-	var void []event.Span
-	for _, ends := range in.Void {
+func (in *lineFields) blindSpells() (spells []roster.BlindSpell, _ error) {
+	for _, spell := range in.Spells {
+		if impossible(spell.Before) || spell.Until <= 0 || spell.Phones < event.SafeCopies {
+			return nil, malformed("blind_spells")
+		}
+		spells = append(spells, roster.BlindSpell{Before: spell.Before.Term, Until: spell.Until, Phones: spell.Phones})
+	}
+	return spells, nil
+}
+
+func positionsIn(field string, pairs [][2]event.Position) (event.Spans, error) {
+	var spans []event.Span
+	for _, ends := range pairs {
 		span := event.Span{Term: ends[0].Term, From: ends[0].Seq, To: ends[1].Seq}
 		if span.Term == 0 || span.Term != ends[1].Term || !span.Valid() {
-			return roster.KeptOut{}, malformed("void_positions")
+			return nil, malformed(field)
 		}
-		void = append(void, span)
+		spans = append(spans, span)
 	}
+	return event.SpansOf(spans...), nil
+}
+
+func (in *lineFields) keptOut() (roster.KeptOut, error) {
+	void, errVoid := positionsIn("void_positions", in.Void)
 	var phones []event.PhoneID
 	for _, text := range in.Phones {
 		phone, err := strconv.ParseUint(text, 16, 32)
@@ -58,7 +73,7 @@ func (in *lineFields) keptOut() (roster.KeptOut, error) {
 	}
 	held, errHeld := rangesIn("held_writes", in.Held)
 	rejected, errRejected := rangesIn("rejected_writes", in.Rejected)
-	return roster.KeptOut{Void: event.SpansOf(void...), Held: held, Rejected: rejected, Notices: in.Notices, Phones: phones}, errors.Join(errHeld, errRejected)
+	return roster.KeptOut{Void: void, Held: held, Rejected: rejected, Notices: in.Notices, Phones: phones}, errors.Join(errVoid, errHeld, errRejected)
 }
 
 // rangesIn takes writes through the API too, which Ranges.Valid does not.

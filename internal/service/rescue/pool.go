@@ -39,7 +39,6 @@ type Pool struct {
 	carried     []carried
 	checkpoints []checkpoint.Issue
 	sections    []directory.Part                // of snapshots
-	forReview   []event.Event                   // that no server stamped
 	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
 	report      Report
 }
@@ -66,7 +65,7 @@ type Report struct {
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
 	Empty      []string   // folders that were given, and have no phone in them
-	Aside      []event.ID // left out: refused by a server, rejected by an operator, or at odds with another copy
+	Aside      []event.ID // left out: refused by a server, or rejected by an operator
 	Damage     []string
 }
 
@@ -132,9 +131,6 @@ func (p *Pool) applyRoster() {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 	}
-	for i, outbox := range p.outboxes {
-		p.outboxes[i] = slices.DeleteFunc(outbox, func(e event.Event) bool { return p.keepOut(e, p.roster.Doubts(e.ID, e.ID.Phone)) })
-	}
 	for _, m := range p.roster.Members() {
 		switch itsKit, read := p.read[m.Line]; {
 		case !read && !m.Revoked && !m.WrittenOff:
@@ -143,17 +139,4 @@ func (p *Pool) applyRoster() {
 			p.report.Lagging = append(p.report.Lagging, m.Name)
 		}
 	}
-}
-
-// keepOut reports whether a write that no server stamped stays out of the history. It is then for review, unless it has been rejected.
-func (p *Pool) keepOut(e event.Event, revoked bool) bool {
-	switch {
-	case p.roster.Rejected(e.ID):
-		p.report.Aside = append(p.report.Aside, e.ID)
-	case revoked || p.roster.RoleForbids(e.ID):
-		p.forReview = append(p.forReview, e)
-	default:
-		return false
-	}
-	return true
 }

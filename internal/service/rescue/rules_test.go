@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"lifeboat/internal/core/report"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"lifeboat/internal/core/history"
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/model/event"
 )

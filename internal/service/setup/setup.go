@@ -30,7 +30,7 @@ type Setup struct {
 	// Code must come with each request that changes anything.
 	Code string
 
-	// URL is this machine's address, which a standby makes known to phones.
+	// URL is this machine's address, which a standby makes known to phones, and a new kit notes.
 	URL string
 	// AtBoot, if set, has the machine start the server at every boot.
 	AtBoot func() error
@@ -74,8 +74,13 @@ type request struct {
 	Name string `json:"name"`
 	Kit  string `json:"kit"`
 	New  bool   `json:"new"`
+	// Lost has a replacement take the place of a site that was overrun.
+	Lost bool `json:"lost"`
 	// Practice asks for the kit of a site that is for training.
 	Practice bool `json:"practice"`
+	// WiFi and Password are the site's, for the kit's page.
+	WiFi     string `json:"wifi"`
+	Password string `json:"password"`
 	// Paper is the site code on the printed page, which shows that the page is a copy of the same kit.
 	Paper string `json:"paper"`
 	// Server is where a standby is to find the site's server. Without it, it looks on the local network.
@@ -117,12 +122,16 @@ func (s *Setup) drawKit(w http.ResponseWriter, in request) error {
 	if err != nil {
 		return reply.With(http.StatusBadRequest, err)
 	}
+	network := kit.Network{Address: s.URL, WiFi: in.WiFi, Password: in.Password}
+	if err := network.CheckWiFi(); err != nil {
+		return reply.With(http.StatusBadRequest, err)
+	}
 	if s.drawn != nil && s.drawn.Name == k.Name {
 		k = s.drawn
 	} else if err := folder.NoteKitMade(s.dir, k.Site()); err != nil {
 		return err
 	}
-	s.drawn = k
+	s.drawn, k.Network = k, network
 	return reply.JSON(w, http.StatusOK, map[string]string{"kit": string(k.Marshal()), "printable": string(k.Printable())})
 }
 
@@ -154,7 +163,7 @@ func (s *Setup) start(w http.ResponseWriter, in request) error {
 	case in.New:
 		return reply.Errorf(http.StatusBadRequest, `that is not the kit that was just made; only if phones have records of %q, choose "Replace a dead server"`, k.Name)
 	default:
-		err = replace(s.dir, k)
+		err = replace(s.dir, k, in.Lost)
 	}
 	if err != nil {
 		return err
@@ -201,10 +210,13 @@ func (s *Setup) finish(w http.ResponseWriter, k *kit.Kit, warning string) error 
 	return reply.JSON(w, http.StatusOK, map[string]string{"site": k.Name, "authority": string(id.AuthorityPEM()), "warning": warning})
 }
 
-func replace(dir string, k *kit.Kit) error {
+func replace(dir string, k *kit.Kit, lost bool) error {
 	f, err := folder.OpenServer(dir, k, diskstore.Options{})
 	if err != nil {
 		return err
 	}
-	return f.Close()
+	if lost {
+		err = folder.SaveSiteLoss(dir, folder.SiteLoss{Stage: folder.Choosing})
+	}
+	return errors.Join(err, f.Close())
 }

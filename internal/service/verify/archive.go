@@ -19,5 +19,8 @@ func ArchiveAgainst(path string, c checkpoint.Checkpoint) (Match, error) {
 	if err != nil {
 		return Match{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Match{Matches: report.Matches(), Code: c.Code(), Events: c.Events, Later: report.Later, Faults: append([]string{}, report.Faults...)}, nil
+	return Match{
+		Matches: report.Matches(), Code: c.Code(), Events: c.Events, Later: report.Later,
+		Faults: append([]string{}, report.Faults...), MissingPictures: report.MissingPictures,
+	}, nil
 }

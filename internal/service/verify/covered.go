@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
@@ -30,6 +30,8 @@ type Match struct {
 	Events  int      `json:"events"` // that the checkpoint covers
 	Later   int      `json:"later"`  // entries that are there too, and that it does not cover
 	Faults  []string `json:"faults"` // the first few
+	// MissingPictures counts the covered pictures whose records are there, and whose bodies are not.
+	MissingPictures int `json:"missing_pictures"`
 }
 
 func (m *Match) fault(format string, args ...any) {
@@ -71,9 +73,12 @@ func runsAgainst(held *runstore.Store, known *roster.Roster, c checkpoint.Checkp
 				for _, e := range event.Pointers(ledger.Between(entries.entries, span)) {
 					found = found.Extend(e.Position.Span())
 					sum.Add(e)
-					if e.Body == nil {
+					switch {
+					case e.Bare():
+						match.MissingPictures++
+					case e.Body == nil:
 						match.fault("%s lacks the body of %s", event.NameEntities(e.Entities), e.Position)
-					} else if entries.disputed.Has(e.Position) {
+					case entries.disputed.Has(e.Position):
 						match.fault("%s has two different entries at %s", event.NameEntities(e.Entities), e.Position)
 					}
 				}

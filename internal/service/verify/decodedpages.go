@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"lifeboat/internal/core/ledger"
+	"lifeboat/internal/core/server/known/ledger"
 	"lifeboat/internal/storage/store"
 )
 

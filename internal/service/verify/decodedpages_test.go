@@ -15,8 +15,8 @@ func TestEmptyDecodedPagesAndFileManagersFilesAreNotDamage(t *testing.T) {
 	dir := t.TempDir()
 	err := os.CopyFS(dir, fstest.MapFS{
 		".encrypted": {Mode: fs.ModeDir},
-		".DS_Store":  {Data: []byte("x")}, "._a.sheet4": {Data: []byte("x")}, "Thumbs.db": {Data: []byte("x")},
-		"older.sheet1": {Data: []byte("x")}, "empty.sheet4": {}, "garbled.sheet4": {Data: bytes.Repeat([]byte("not a sheet"), 9)},
+		".DS_Store":  {Data: []byte("x")}, "._a.sheet5": {Data: []byte("x")}, "Thumbs.db": {Data: []byte("x")},
+		"older.sheet1": {Data: []byte("x")}, "empty.sheet5": {}, "garbled.sheet5": {Data: bytes.Repeat([]byte("not a sheet"), 9)},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -81,14 +81,14 @@
 // A server's file cache (`shelf/`) has a base for each page: every known entry, grouped by entity, with the bodies that were
 // held when it was written. If the page's other bodies came later, a supplement has those, in the same groups. Either file is
 // blocks of about 8 KB, then a table of contents, a summary, the summary's CRC-32C and its length. Blocks and summary are
-// compressed with S2. The summary has the table's CRC-32C, and the table each block's. `internal/core/ledger/rows.go` has the
+// compressed with S2. The summary has the table's CRC-32C, and the table each block's. `internal/core/server/known/ledger/rows.go` has the
 // rows. A file's name includes a hash of the runs that it was made from. The cache can be deleted; it is made again at the
 // next start.
 //
 // These caches make a restart quick. One that is missing, damaged or out of date is made again.
 //
 //   - `store/index1`: Where each record is in the log. Without it: A start reads the whole log.
-//   - `shelf/*.digest1`: For 32 pages: what each holds, which of them name each entity, and which of each phone's writes they
+//   - `shelf/*.digest2`: For 32 pages: what each holds, which of them name each entity, and which of each phone's writes they
 //     have. Without it: A start reads the end of each of those pages' files.
 //   - `shelf/kept-part*`: The directory's volumes and counts. Without it: They are made from every page.
 //   - `shelf/kept-in-use*`: Which charts are in use, and what could bring each other one back. Without it: The first list

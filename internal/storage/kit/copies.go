@@ -18,6 +18,12 @@ const page = `# LIFEBOAT KIT FOR %s
 # Whoever has it can make a server that the phones will hand their records to.
 
 %s
+# THE SITE'S NETWORK. Fill in what is blank, and correct it when it changes.
+#
+%s#
+# If the router is lost, give the new one this Wi-Fi name and password, and have it give the server
+# this address. Phones then come back by themselves. The server's console says just what to set.
+
 # TO REPLACE A DEAD SERVER FROM THIS PAGE
 #
 # If the site has a standby, switch that on instead. Otherwise, the program is on the site's USB copy, and in a
@@ -34,7 +40,7 @@ const page = `# LIFEBOAT KIT FOR %s
 
 // Printable returns the kit as a page for paper, with the steps to use it. Parse reads it too.
 func (k *Kit) Printable() []byte {
-	return fmt.Appendf(nil, page, k.Name, Code(k.Site()), k.Origin(), k.Marshal())
+	return fmt.Appendf(nil, page, k.Name, Code(k.Site()), k.Origin(), k.rows(), k.Network.lines(unwritten))
 }
 
 // Origin tells a kit from the others of its site.

@@ -37,6 +37,8 @@ type Kit struct {
 	Hosts   []string // names and addresses that the authority covers, beyond the private ones
 	// Heritage is nil for a site's first kit.
 	Heritage *Heritage `cbor:"-"`
+	// Network is the site's, as it was when this copy was made.
+	Network Network `cbor:"-"`
 }
 
 // New draws the kit of a new site. Hosts are only needed for public names or addresses.

@@ -30,6 +30,7 @@ var errIncomplete = fmt.Errorf("%w: its last rows are missing, or come from anot
 // Parse finds a kit in a text, in UTF-8 or UTF-16. Each row of the code carries its own check, and is known by that
 // alone. So case, spacing and line breaks do not matter, nor does whatever a mail or a chat has put around the rows.
 func Parse(text []byte) (*Kit, error) {
+	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded fails a check
 	code := flatten(text)
 	var found *Kit
 	problem := whyNoFirstRow(code)
@@ -58,12 +59,12 @@ func Parse(text []byte) (*Kit, error) {
 	if found == nil {
 		return nil, problem
 	}
+	found.Network = readNetwork(string(text))
 	return found, found.validate()
 }
 
 // flatten returns only the letters and digits of a text, in the code's alphabet.
 func flatten(text []byte) string {
-	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded fails a check
 	kept := slices.DeleteFunc(bytes.ToUpper(text), func(c byte) bool { return (c < '0' || c > '9') && (c < 'A' || c > 'Z') })
 	return lookalikes.Replace(string(kept))
 }

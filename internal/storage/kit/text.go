@@ -36,8 +36,11 @@ var (
 	lookalikes = strings.NewReplacer("O", "0", "I", "1", "L", "1")
 )
 
-// Marshal returns the kit's file: a title, then rows of code that each end in their own check.
-func (k *Kit) Marshal() []byte {
+// Marshal returns the kit's file: its code, and what is known of the site's network.
+func (k *Kit) Marshal() []byte { return append(k.rows(), k.Network.lines("")...) }
+
+// rows is a title, then rows of code that each end in their own check.
+func (k *Kit) rows() []byte {
 	body := must(cbor.Marshal(k))
 	if k.Heritage != nil {
 		body = append(body, must(cbor.Marshal(k.Heritage))...)

@@ -1,7 +1,6 @@
 // Forms for a blood unit's way from the cold store to a patient.
 import { h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
-import { call } from "../engine.js";
 import { capital, dotted } from "../words.js";
 import { choice, groups, moment, number, required, text, tick } from "./fields.js";
 import { chartForm, formScreen } from "./form.js";
@@ -18,23 +17,17 @@ const labelFields = () => [
 ];
 
 /**
- * Checks the label's number, and gives the rest of the form apart.
+ * Sets the label apart from the rest of a form.
  * @param {Body} filled
- * @param {{ patient?: string, receiving?: boolean, product?: string, expires?: Body[string] }} [use] What to warn of: giving it to a patient, or receiving it.
  */
-async function checkLabel({ number, code = "", ...body }, use) {
-  const label = { number: String(number), code: String(code), at: Number(body.at ?? 0), ...use };
-  return { body, ...(await call("checkUnit", label)) };
-}
+const withLabel = ({ number, code = "", ...body }) => ({ body, label: { number: String(number), code: String(code) } });
 
 export function receiveForm() {
   /** @param {Body} filled */
-  const prepare = async ({ last_day, ...filled }) => {
+  const prepare = ({ last_day, ...filled }) => {
     if (last_day && filled.expires) throw new Error(t("blood.expiry_twice"));
     const expires = filled.expires ?? last_day; // a date lasts to the end of that day
-    const receipt = { receiving: true, product: String(filled.product), expires };
-    const { key, body, warnings } = await checkLabel({ ...filled, expires }, receipt);
-    return { entity: bloodUnit(key), body, warnings };
+    return withLabel({ ...filled, expires });
   };
   const fields = [
     labelFields(),
@@ -49,18 +42,13 @@ export function receiveForm() {
 
 /** @param {Chart} chart */
 export function transfusionForm(chart) {
-  /** @param {Body} filled */
-  const prepare = async (filled) => {
-    const { key, body, warnings } = await checkLabel(filled, { patient: chart.key });
-    return { body, also: [bloodUnit(key)], warnings };
-  };
   const fields = [
     labelFields(),
     number("volume_ml", t("blood.volume")),
     tick("emergency", t("blood.emergency")),
     text("reaction", t("blood.reaction")),
   ];
-  return chartForm(chart, { title: t("chart.transfuse"), kind: "transfusion", fields, prepare });
+  return chartForm(chart, { title: t("chart.transfuse"), kind: "transfusion", fields, prepare: withLabel });
 }
 
 /**
@@ -78,46 +66,20 @@ function unitForm({ key: label, same_as, group, product }, form) {
   return formScreen(bloodUnit(key), { heading, ...form });
 }
 
-/**
- * Warns of a unit that should not leave the cold store, go back to it, or be thrown away, when that was done.
- * @param {Unit} unit
- * @param {"out" | "back" | "away"} moving
- * @returns {Form["prepare"]}
- */
-const checkMovement = (unit, moving) => async (body) => {
-  const { warnings } = await call("checkUnit", { number: unit.key, code: "", moving, at: Number(body.at ?? 0) });
-  return { body, warnings };
-};
-
 /** @param {Unit} unit */
 export function handoverForm(unit) {
   const fields = [text("to", t("blood.to"), required)];
-  return unitForm(unit, {
-    title: t("blood.hand_over"),
-    kind: "blood_handover",
-    fields,
-    prepare: checkMovement(unit, "out"),
-  });
+  return unitForm(unit, { title: t("blood.hand_over"), kind: "blood_handover", fields });
 }
 
 /** @param {Unit} unit */
 export function returnForm(unit) {
   const fields = [text("holder", t("blood.kept_in"))];
-  return unitForm(unit, {
-    title: t("blood.return_title"),
-    kind: "blood_return",
-    fields,
-    prepare: checkMovement(unit, "back"),
-  });
+  return unitForm(unit, { title: t("blood.return_title"), kind: "blood_return", fields });
 }
 
 /** @param {Unit} unit */
 export function discardForm(unit) {
   const fields = [text("reason", t("form.why"), required)];
-  return unitForm(unit, {
-    title: t("blood.discard"),
-    kind: "blood_discard",
-    fields,
-    prepare: checkMovement(unit, "away"),
-  });
+  return unitForm(unit, { title: t("blood.discard"), kind: "blood_discard", fields });
 }

@@ -1,8 +1,10 @@
-// The form on which a carer records what was decided about a hazard.
+// How a carer ends an alert: by acknowledging it or, for a hazard, by recording what was decided.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
-import { open } from "../navigation.js";
+import { open, refresh } from "../navigation.js";
 import { careButton } from "../parts.js";
+import { record } from "../record.js";
+import { reason } from "../words.js";
 import { required, text } from "./fields.js";
 import { formScreen } from "./form.js";
 /** @import { Alert } from "../types.js" */
@@ -23,3 +25,14 @@ function decisionForm(hazard) {
 
 /** @param {Alert} hazard */
 export const decideButton = (hazard) => careButton(t("inbox.decide"), () => open(decisionForm(hazard)));
+
+/** @param {Alert} alert */
+export function acknowledgeButton({ id, entity }) {
+  const write = { ...entity, kind: "acknowledge", body: { alert: id }, form: crypto.randomUUID() };
+  return careButton(t("inbox.acknowledge"), () =>
+    record(write).then(
+      () => refresh(),
+      (error) => window.alert(reason(error)),
+    ),
+  );
+}

@@ -3,33 +3,53 @@ import { fill, h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
 import { orderTimes } from "../drug-words.js";
 import { call } from "../engine.js";
+import { leave } from "../navigation.js";
+import { button } from "../parts.js";
 import { siteNow } from "../time.js";
 import { capital } from "../words.js";
-import { choice, moment, number, required, text, tick } from "./fields.js";
-import { chartForm } from "./form.js";
+import { choice, moment, number, read, required, text, tick } from "./fields.js";
+import { noteLine } from "./findings.js";
+import { chartForm, patient } from "./form.js";
+import { picker } from "./picker.js";
+/** @import { Leaf } from "../../common/dom.js" */
 /** @import { Body, Chart, Order } from "../types.js" */
 
 const routes = ["IV", "IM", "SC", "IO", "oral", "SL", "PR", "NG", "inhaled", "nasal", "topical", "eye", "ear", "other"];
 
+/** @param {{ required: boolean }} route */
+const drugFields = (route) =>
+  h(
+    "div",
+    {},
+    picker("drug", t("drugs.drug"), (typed) => call("drugNames", typed), required).node,
+    choice("route", t("drugs.route"), routes, route),
+  );
+
 /**
- * The drug and its route, above a note of what Record will and will not check.
+ * Some fields, above the notes that the check has of them so far. Those need no press, so Record would not show them.
  * @param {Chart} chart
- * @param {{ required: boolean }} route
+ * @param {string} kind
+ * @param {Leaf[]} fields
+ * @param {Body} [given] The rest of the record.
  */
-function drugFields({ allergies }, route) {
-  const names = h("datalist", { id: "drug-names" });
-  const coverage = h("div", { role: "status", class: "coverage" });
-  /** @param {string} selector */
-  const typed = (selector) => fields.querySelector(/** @type {"input"} */ (selector))?.value.trim() ?? "";
-  const oninput = async () => {
-    const drug = typed("input[name=drug]");
-    const notes = drug ? await call("drugCoverage", { drug, route: typed(":checked"), allergies }) : [];
-    fill(coverage, ...notes.map((note) => h("small", { class: "caution" }, note)));
-  };
-  void call("drugNames", {}).then((all) => fill(names, ...all.map((value) => h("option", { value }))));
-  const name = text("drug", t("drugs.drug"), { ...required, list: names.id });
-  const fields = h("div", { oninput }, name, names, choice("route", t("drugs.route"), routes, route), coverage);
-  return fields;
+function withNotes({ key }, kind, fields, given) {
+  const notes = h("div", { role: "status" });
+  let [busy, changed] = [false, false];
+  async function oninput() {
+    changed = true;
+    if (busy) return;
+    for (busy = true; changed;) {
+      changed = false;
+      const body = { ...given, ...read(all) };
+      const draft = { write: { ...patient(key), kind, body }, now: siteNow() };
+      const texts = body.drug ? await call("notes", draft).catch(() => []) : []; // Record says what is wrong
+      fill(notes, texts.map(noteLine));
+    }
+    busy = false;
+  }
+  const all = h("div", { oninput }, fields, notes);
+  void oninput();
+  return all;
 }
 
 /** A stroke, "per" or a unit of time, in the app's languages. */
@@ -39,11 +59,11 @@ const perTime = /\/|\b(per|par|por)\b|hour|heure|hora|minut|год|хв|ساعة
  * Refuses a bare number, which could be mg or ml.
  * @param {Body} body
  */
-function requireUnits({ dose, rate, max_daily }) {
+export function requireUnits({ dose, rate, max_daily }) {
   for (const amount of [dose, rate, max_daily].filter(Boolean).map(String)) {
     if (!/\p{N}/u.test(amount) || !/\p{L}/u.test(amount)) throw new Error(t("drugs.needs_unit", { amount }));
   }
-  if (rate && !perTime.test(String(rate))) throw new Error(t("drugs.needs_time", { rate }));
+  if (rate && !perTime.test(String(rate))) throw new Error(t("drugs.needs_time", { rate: String(rate) }));
 }
 
 /**
@@ -87,7 +107,7 @@ export function orderForm(chart) {
   shape.addEventListener("input", ({ target }) =>
     fill(ofShape, shapes[/** @type {HTMLInputElement} */ (target).value]),
   );
-  const fields = [drugFields(chart, { required: true }), shape, ofShape];
+  const fields = [withNotes(chart, "drug_order", [drugFields({ required: true }), shape, ofShape])];
   return chartForm(chart, { title: t("drugs.order_title"), kind: "drug_order", fields, prepare: prepareOrder });
 }
 
@@ -108,7 +128,8 @@ export function stopForm(chart, order) {
 }
 
 /**
- * What a dose's form asks before whether it was given.
+ * What a dose's form asks before whether it was given. With no order, it first offers those that are due, which may be
+ * far down the chart.
  * @param {Chart} chart
  * @param {Order} [order]
  */
@@ -117,13 +138,20 @@ function doseFields(chart, order) {
     return [orderCard(order), text("rate", t("drugs.rate"), { value: order.running_rate ?? order.rate })];
   if (order) return [orderCard(order), text("dose", t("drugs.amount"), { value: order.dose })];
   const extra = chart.orders.length > 0 && tick("extra", t("drugs.extra"));
-  return [drugFields(chart, { required: false }), text("dose", t("drugs.amount"), required), extra];
+  const due = chart.orders.filter(
+    ({ due_state, due_at = Infinity, allergy }) => due_state === "yes" && !allergy && due_at <= siteNow(),
+  );
+  const shortcuts = due.map((one) =>
+    button(t("drugs.due", { doses: one.text }), () => leave(doseForm(chart, one)), "wide"),
+  );
+  return [...shortcuts, drugFields({ required: false }), text("dose", t("drugs.amount"), required), extra];
 }
 
 /**
  * A dose of an order, or of any drug. For an infusion it is a start, a new rate or a pause.
  * @param {Chart} chart
  * @param {Order} [order]
+ * @returns {import("../navigation.js").Screen}
  */
 export function doseForm(chart, order) {
   const against = order && { drug: order.drug, route: order.route, order: order.id, due: order.due };
@@ -142,7 +170,7 @@ export function doseForm(chart, order) {
   const say = (outcome) =>
     infusion ? (outcome === "given" ? t("drugs.is_running") : t("drugs.is_paused")) : capital(term("outcome", outcome));
   const fields = [
-    doseFields(chart, order),
+    withNotes(chart, "drug_dose", doseFields(chart, order), against),
     choice("outcome", infusion ? t("drugs.ask_running") : t("drugs.ask_given"), ["given", "not_given"], {
       chosen: "given",
       say,

@@ -20,22 +20,31 @@ export const text = (name, label, attributes) =>
  * @param {string} name
  * @param {string} label
  * @param {Attributes} [attributes]
+ * @param {string} [value]
  */
-export const prose = (name, label, attributes) =>
-  h("label", {}, label, h("textarea", { name, dir: "auto", rows: 4, ...attributes }));
+export const prose = (name, label, attributes, value) =>
+  h(
+    "label",
+    {},
+    label,
+    Object.assign(h("textarea", { name, dir: "auto", rows: 4, ...attributes }), { value: value ?? "" }),
+  );
 
 /**
  * A browser's own number field drops a decimal comma, and other scripts' digits, as they are typed.
  * @param {string} name
  * @param {string} label
+ * @param {Attributes} [attributes]
  */
-export const number = (name, label) => text(name, label, { inputmode: "decimal", dir: "ltr", "data-number": true });
+export const number = (name, label, attributes) =>
+  text(name, label, { inputmode: "decimal", dir: "ltr", "data-number": true, ...attributes });
 
 /**
  * @param {string} name
  * @param {string} label
+ * @param {Attributes} [attributes]
  */
-export const moment = (name, label) => text(name, label, { type: "datetime-local" });
+export const moment = (name, label, attributes) => text(name, label, { type: "datetime-local", ...attributes });
 
 /**
  * @param {string} name
@@ -67,6 +76,26 @@ export function choice(name, label, values, { required, chosen, optional = !requ
 }
 
 /**
+ * Buttons of which any number can be chosen. Each is read as a field of its own, named by the name, a space and its value.
+ * @param {string} name
+ * @param {string} label
+ * @param {string[]} values
+ * @param {(value: string) => string} say
+ * @param {string[]} [chosen]
+ */
+export function several(name, label, values, say, chosen = []) {
+  const options = values.map((value) =>
+    h(
+      "label",
+      {},
+      h("input", { type: "checkbox", name: `${name} ${value}`, checked: chosen.includes(value) }),
+      say(value),
+    ),
+  );
+  return h("fieldset", { name }, h("legend", {}, label), h("div", {}, options));
+}
+
+/**
  * Sets fields side by side.
  * @param {...Node} fields
  */
@@ -80,7 +109,7 @@ const valueOf = (field) => (field.type === "checkbox" ? true : field.value.trim(
 
 /**
  * The items of the daily report that have been ticked or unticked, since a record says only what has changed.
- * @param {HTMLFormElement} form
+ * @param {Element} form
  * @returns {Body}
  */
 function changedTicks(form) {
@@ -96,12 +125,14 @@ function changedTicks(form) {
 
 /**
  * What has been filled in, as it was typed. Empty fields are left out.
- * @param {HTMLFormElement} form
+ * @param {Element} form
  * @returns {Body}
  */
 export function read(form) {
   const selector = "input:checked:not(.aside *), input:not([type=radio], [type=checkbox]), textarea";
   const fields = /** @type {(HTMLInputElement | HTMLTextAreaElement)[]} */ ([...form.querySelectorAll(selector)]);
-  const filled = fields.filter((field) => field.value.trim()).map((field) => [field.name, valueOf(field)]);
+  const filled = fields
+    .filter((field) => field.name && field.value.trim())
+    .map((field) => [field.name, valueOf(field)]);
   return { ...Object.fromEntries(filled), ...changedTicks(form) };
 }

@@ -3,11 +3,13 @@ import { h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { current, open } from "../navigation.js";
-import { chartScreen } from "../screens/chart.js";
 import { dotted, nameOf } from "../words.js";
-import { choice, groups, pair, read, required, text } from "./fields.js";
+import { choice, groups, read, required, text } from "./fields.js";
+import { question } from "./findings.js";
 import { chartForm, formScreen, patient } from "./form.js";
+import { picker } from "./picker.js";
 import { reportTicks } from "./ticks.js";
+/** @import { ScreenOf } from "../navigation.js" */
 /** @import { Body, Chart, Summary } from "../types.js" */
 
 /** @param {Partial<Summary>} known */
@@ -18,25 +20,27 @@ const personalFields = (known) => [
   choice("blood_group", t("register.blood_group"), groups, { chosen: known.blood_group, optional: true }),
 ];
 
-/** @param {Summary["place"]} place */
-const placeFields = ({ ward }) =>
-  pair(text("ward", t("register.ward"), { value: ward }), text("bed", t("register.bed")));
-
-/** @param {string} wristband */
-export async function wearer(wristband) {
-  const { exact, matches } = await call("find", wristband);
-  return exact ? matches[0] : undefined;
-}
-
 /**
- * Warns of a ward that no phone belongs to, which is often a slip.
- * @param {Body} body
+ * A ward, above the site's wards, and a bed, above that ward's free ones.
+ * @param {Summary["place"]} place
  */
-async function wardWarnings({ ward }) {
-  if (!ward) return [];
-  const { staffed, wards } = await call("checkWard", String(ward));
-  if (staffed || wards.length === 0) return [];
-  return [t("register.unstaffed", { ward, wards })];
+function placeFields(place) {
+  const mostBeds = 12;
+  let places = call("places", place.ward ?? "");
+  const offerWards = async () => {
+    const { wards, has_theatre } = await places;
+    return has_theatre ? wards : [...wards, t("register.theatre")];
+  };
+  /** @param {string} typed */
+  const offerBeds = async (typed) =>
+    (await places).free_beds.filter((bed) => bed.toLowerCase().includes(typed.toLowerCase())).slice(0, mostBeds);
+  const ward = picker("ward", t("register.ward"), offerWards, { value: place.ward });
+  const bed = picker("bed", t("register.bed"), offerBeds);
+  ward.input.addEventListener("input", () => {
+    places = call("places", ward.input.value);
+    void bed.refresh();
+  });
+  return h("div", {}, ward.node, bed.node);
 }
 
 /**
@@ -52,15 +56,18 @@ export async function takenWarning(key) {
 
 /**
  * @param {string} ward
+ * @param {ScreenOf} next Where to go with the new patient.
  * @param {string} [wristband]
  */
-export function registerForm(ward, wristband) {
+export function registerForm(ward, next, wristband) {
   /** @param {Body} filled */
   const prepare = async ({ wristband, ...body }) => {
     const { wearer: taken, doubts } = await call("checkWristband", String(wristband));
     const key = taken ?? String(wristband);
-    const warnings = [...(taken ? [await takenWarning(key)] : doubts), ...(await wardWarnings(body))];
-    return { entity: patient(key), body: { ...body, admit: true }, warnings, next: chartScreen(key) };
+    const questions = taken
+      ? [question("register.taken", await takenWarning(key))]
+      : doubts.map((doubt) => question("lacks.wristband", doubt));
+    return { entity: patient(key), body: { ...body, admit: true }, questions, next: next(key) };
   };
   const fields = [
     text("wristband", t("register.wristband"), {
@@ -80,8 +87,9 @@ export function registerForm(ward, wristband) {
 /**
  * Opens the form for a patient who cannot say who they are.
  * @param {string} ward
+ * @param {ScreenOf} next
  */
-export async function registerUnknown(ward) {
+export async function registerUnknown(ward, next) {
   const board = current();
   const { key, alias } = await call("unknown");
   if (current() !== board) return; // the first press of a double one has opened its form
@@ -93,11 +101,7 @@ export async function registerUnknown(ward) {
   );
   const fields = [placeFields({ ward }), personalFields({}), reportTicks("register")];
   /** @param {Body} body */
-  const prepare = async (body) => ({
-    body: { ...body, alias, admit: true },
-    warnings: await wardWarnings(body),
-    next: chartScreen(key),
-  });
+  const prepare = (body) => ({ body: { ...body, alias, admit: true }, next: next(key) });
   const screen = formScreen(patient(key), { title: t("register.unknown"), kind: "register", heading, fields, prepare });
   screen.unrecorded = t("register.alias_unrecorded", { alias, wristband: key });
   return open(screen);
@@ -140,20 +144,9 @@ export function detailsForm(chart) {
 /** @param {Chart} chart */
 export function moveForm(chart) {
   /** @param {Body} body */
-  const prepare = async (body) => {
+  const prepare = (body) => {
     if (!body.ward && !body.bed) throw new Error(t("register.needs_place"));
-    return { body, warnings: body.ward === chart.place.ward ? [] : await wardWarnings(body) };
+    return { body };
   };
   return chartForm(chart, { title: t("chart.move"), kind: "move", fields: [placeFields(chart.place)], prepare });
-}
-
-/** @param {Chart} chart */
-export function dischargeForm(chart) {
-  const fields = [
-    choice("outcome", t("register.outcome"), ["home", "transferred", "left", "died"], { required: true }),
-    text("to", t("register.where_to")),
-    text("note", t("chart.note")),
-    reportTicks("discharge"),
-  ];
-  return chartForm(chart, { title: t("chart.discharge"), kind: "discharge", fields });
 }

@@ -6,6 +6,7 @@ import { current, leave } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { dotted, reason } from "../words.js";
 import { read, required, text } from "./fields.js";
+import { question } from "./findings.js";
 import { formScreen, patient } from "./form.js";
 import { splitForm } from "./split.js";
 /** @import { Screen } from "../navigation.js" */
@@ -68,14 +69,16 @@ function confirmForm(duplicate, stays) {
   const staying = h("div", {}, ...side(t("merge.stays"), stays));
   /** @param {Body} body */
   const prepare = async (body) => {
+    await call("checkWristband", stays.key); // which fetches what colleagues have just recorded on it
     const now = await call("chart", { key: stays.key, lines: 0 });
     fill(staying, ...side(t("merge.stays"), now));
     const into = now.key;
     const differing = differences(duplicate, now);
-    const warnings = [];
-    if (!stays.complete && now.records > stays.records) warnings.push(t("merge.more_came"));
-    if (differing.length > 0) warnings.push(t("merge.differ", { facts: differing }));
-    return { body: { ...body, into }, also: [patient(into)], warnings };
+    const questions = [];
+    if (!stays.complete && now.records > stays.records)
+      questions.push(question("merge.more_came", t("merge.more_came")));
+    if (differing.length > 0) questions.push(question("merge.differ", t("merge.differ", { facts: differing })));
+    return { body: { ...body, into }, also: [patient(into)], questions };
   };
   const fields = [
     ...side(t("merge.this"), duplicate),

@@ -4,8 +4,8 @@ import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { dotted, wardName, when } from "../words.js";
 import { choice, required, text } from "./fields.js";
+import { question } from "./findings.js";
 import { chartForm, patient } from "./form.js";
-import { wearer } from "./identity.js";
 /** @import { Body, Chart, Line, Rival, Unsorted } from "../types.js" */
 
 /** These only say something of other records, and go where those go. */
@@ -13,6 +13,12 @@ const unmovable = ["merge", "split", "correction", "acknowledge"];
 
 /** A write names at most 32 charts, two of which are the patients'. */
 const mostUnits = 30;
+
+/** @param {string} wristband */
+async function wearer(wristband) {
+  const { exact, matches } = await call("find", wristband);
+  return exact ? matches[0] : undefined;
+}
 
 /** @param {Rival} rival */
 export const rivalText = ({ name, sex, age, born, place }) =>
@@ -91,12 +97,13 @@ export async function splitForm(chart) {
   const list = checklist(lines);
   /** @param {Body} filled */
   const prepare = async (filled) => {
+    await call("checkWristband", String(filled.into)); // which fetches what colleagues have just recorded on it
     const taken = await wearer(String(filled.into));
     if (taken && chart.keys.includes(taken.key)) throw new Error(t("split.same", { wristband: taken.key }));
     const write = draft(lines, filled, taken?.key ?? String(filled.into));
     if (write.body.records.length === 0) throw new Error(t("split.tick"));
-    const warnings = taken && [t("split.taken", { wristband: taken.key, name: taken.name || t("patient.someone") })];
-    return { ...write, warnings };
+    const text = taken && t("split.taken", { wristband: taken.key, name: taken.name || t("patient.someone") });
+    return { ...write, questions: text ? [question("split.taken", text)] : [] };
   };
   const fields = [
     chart.rivals && rivalChoice(chart.rivals, list),
@@ -143,10 +150,11 @@ export function onePersonForm(chart, rivals) {
     const given = Object.fromEntries(traits.filter((trait) => right[trait]).map((trait) => [trait, right[trait]]));
     const disputed = traits.filter((trait) => !right[trait] && rivals.filter((one) => one[trait]).length > 1);
     const place = !chart.discharged && right.place.ward && right.place; // a ward would admit them again
-    const warnings = rivals
+    const questions = rivals
       .filter(({ blood_group }) => blood_group && !right.blood_group)
-      .map((other) => t("split.group_given", { group: other.blood_group, who: rivalText(other) }));
-    return { body: { ...body, ...given, ...place, ...(disputed.length > 0 && { clear: disputed }) }, warnings };
+      .map((other) => t("split.group_given", { group: other.blood_group, who: rivalText(other) }))
+      .map((text) => question("split.group_given", text));
+    return { body: { ...body, ...given, ...place, ...(disputed.length > 0 && { clear: disputed }) }, questions };
   };
   const fields = [
     h("p", {}, t("split.one_hint")),

@@ -5,6 +5,7 @@ import { record } from "../record.js";
 import { siteNow } from "../time.js";
 import { dotted } from "../words.js";
 import { choice, moment, required, text, tick } from "./fields.js";
+import { question } from "./findings.js";
 import { chartForm, patient } from "./form.js";
 /** @import { Body, Chart, Task } from "../types.js" */
 
@@ -52,7 +53,7 @@ export const doneForm = (chart, task, title) =>
     kind: "task",
     closes: true,
     fields: [h("p", { class: "card" }, title), text("note", t("chart.note"))],
-    prepare: (body) => ({ body: { ...body, task: task.kind, done: task.record, text: task.text } }),
+    prepare: (body) => ({ body: { ...body, task: task.kind, done: task.record, tests: task.tests, text: task.text } }),
   });
 
 /**
@@ -70,7 +71,7 @@ export function theatreWait(chart) {
     const older = Number(body.end ?? body.start ?? body.at ?? Infinity) < (task.since ?? 0);
     return {
       body,
-      warnings: older ? [t("task.before_wait")] : [],
+      questions: older ? [question("task.before_wait", t("task.before_wait"))] : [],
       first: () => record({ ...patient(chart.key), kind: "task", body: done, form }),
     };
   };

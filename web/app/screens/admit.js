@@ -9,10 +9,11 @@ import { showReceipt } from "../standing.js";
 import { when } from "../time.js";
 import { dotted, reason } from "../words.js";
 import { chartScreen } from "./chart.js";
+import { whoseCard } from "./whose.js";
 /** @import { Screen } from "../navigation.js" */
 
 /** One byte more than the engine takes, so that it refuses a larger file without the page's reading all of it. */
-const mostRead = 16 * 2 ** 20 + 1;
+const mostRead = 40 * 2 ** 20 + 1;
 
 /**
  * @param {Blob} file
@@ -39,29 +40,55 @@ export function admitScreen() {
     form.inert = false;
   }
 
-  async function preview() {
-    const asked = { file: await inBase64(file.files?.[0] ?? new Blob()), code: code.value, carer: await carer() };
-    const intake = await call("readReferral", asked);
-    const { cover, patient } = intake;
+  /**
+   * @param {Record<string, string>} answers Whether each chart is the patient's, by its wristband.
+   * @param {string} [named] Another chart to ask about.
+   */
+  async function preview(answers, named) {
+    const sent = { file: await inBase64(file.files?.[0] ?? new Blob()), code: code.value, carer: await carer() };
+    const intake = await call("readReferral", {
+      ...sent,
+      answers: { ...(named && { [named]: "cannot_tell" }), ...answers },
+    });
+    const { cover, patient, referred, questions } = intake;
     const takeIn = async () => {
-      const key = await call("admit", asked);
+      const key = await call("admit", { ...sent, answers });
       showReceipt();
       await leave(chartScreen(key));
     };
+    const cards = questions.map((chart) =>
+      whoseCard(referred, chart, new Map(Object.entries(answers)).get(chart.wristband), (answer) =>
+        attempt(() => preview({ ...answers, [chart.wristband]: answer })),
+      ),
+    );
+    const answered = questions.every(({ wristband }) => Object.hasOwn(answers, wristband));
+    const other = h("input", {
+      dir: "auto",
+      maxlength: 200,
+      oninput: (/** @type {Event} */ event) => event.stopPropagation(),
+    });
     fill(
       outcome,
-      h("h2", {}, dotted(cover.name, patient, t("referral.made", { time: when(cover.made) }))),
+      h("h2", {}, dotted(cover.name, answered && patient, t("referral.made", { time: when(cover.made) }))),
       h("p", { class: cover.complete ? "lacks" : "lacks caution" }, intake.text),
-      intake.notice && h("p", { class: "problem" }, intake.notice),
-      intake.new === 0 && h("p", {}, t("referral.here_already")),
-      button(t("referral.take_in"), () => attempt(takeIn), "primary wide"),
+      cards,
+      answered && intake.notice && h("p", { class: "problem" }, intake.notice),
+      answered && intake.new === 0 && h("p", {}, t("referral.here_already")),
+      h(
+        "details",
+        {},
+        h("summary", {}, t("referral.other_chart")),
+        h("label", {}, t("referral.other_wristband"), other),
+        button(t("referral.compare"), () => attempt(() => preview(answers, other.value.trim())), "wide"),
+      ),
+      answered && button(t("referral.take_in"), () => attempt(takeIn), "primary wide"),
     );
   }
 
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    return attempt(preview);
+    return attempt(() => preview({}));
   };
   const form = h(
     "form",

@@ -74,7 +74,7 @@ function lookUpScreen() {
   });
   const input = /** @type {HTMLInputElement} */ (field.querySelector("input"));
   async function search() {
-    const { warnings } = await call("checkUnit", { number: input.value, code: "" }); // which asks the server, if need be
+    const warnings = await call("lookUpUnit", input.value); // which asks the server, if need be
     const { units } = await call("find", input.value);
     fill(
       results,

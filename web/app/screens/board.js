@@ -39,6 +39,7 @@ function row(patient, ward) {
       patient.allergies.length > 0 &&
         h("small", { class: "danger" }, t("patient.allergic", { substances: substances(patient) })),
       dueLines(patient),
+      patient.offered && h("small", { class: "caution" }, t("board.offered", { drugs: patient.offered })),
       patient.hazards?.map((kind) => h("small", { class: "danger" }, t(`board.hazard.${kind}`))),
       patient.to_sort && patient.discharged && h("small", { class: "caution" }, t("board.maybe_back")),
       patient.shares_bed && h("small", { class: "caution" }, t("board.shares_bed")),
@@ -58,15 +59,15 @@ export function boardScreen(ward) {
     const { notice, nothing } = await listStanding();
     const { rows, to_sort, patients } = await call("boardTop", list.rows);
     const toSort = [
-      ...to_sort.flatMap(toSortCards),
+      ...to_sort.flatMap((patient) => toSortCards(patient, chartScreen)),
       ...to_sort.flatMap((patient) => dosesToSort(patient, dotted(nameOf(patient), patient.key))),
     ];
     return [
       h(
         "div",
         { class: "grid" },
-        careButton(t("register.title"), () => open(registerForm(ward)), "primary"),
-        button(t("register.unknown"), () => registerUnknown(ward)),
+        careButton(t("register.title"), () => open(registerForm(ward, chartScreen)), "primary"),
+        button(t("register.unknown"), () => registerUnknown(ward, chartScreen)),
         careButton(t("surge.intake"), () => open(intakeScreen()), "quiet"),
         button(t("surge.overview"), () => open(overviewScreen()), "quiet"),
       ),

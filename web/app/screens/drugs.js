@@ -68,7 +68,7 @@ function unheardPhones({ unheard = [] }) {
     since ? t("drugs.phone_since", { phone: name, time: when(since) }) : name,
   );
   const summary = h("summary", {}, t("drugs.unheard", { n: unheard.length }));
-  return [h("details", { class: "lacks caution" }, summary, say(each))];
+  return [h("details", { id: "unheard-phones", class: "lacks caution" }, summary, say(each))];
 }
 
 /**
@@ -112,10 +112,12 @@ export function dueLines({ due = [], due_unknown = [], running = [] }) {
   const missed = late.filter((dose) => dose.until !== undefined && dose.until <= now);
   const wanted = late.filter((dose) => !missed.includes(dose));
   const doubted = due_unknown.filter((dose) => dose.at <= now);
+  const phones = [...new Set(doubted.flatMap((dose) => dose.ask ?? []))];
   const next = [...due, ...due_unknown].toSorted((a, b) => a.at - b.at).slice(0, 1);
   return [
     line("drugs.due", wanted, "caution"),
     line("drugs.ask", doubted, "caution"),
+    phones.length > 0 && h("small", { class: "caution" }, t("order.ask_phones", { phones })),
     line("drugs.never_recorded", missed, "caution"),
     late.length + doubted.length === 0 && line("drugs.next", next),
     running.length > 0 && h("small", {}, t("drugs.running", { drugs: running })),

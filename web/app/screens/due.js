@@ -5,17 +5,19 @@ import { call } from "../engine.js";
 import { growingList } from "../growing.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { bedOf, section, triageTag } from "../parts.js";
+import { bedOf, button, section, triageTag } from "../parts.js";
 import { siteNow } from "../time.js";
 import { dotted, nameOf } from "../words.js";
 import { chartScreen } from "./chart.js";
 import { flagLine } from "./flag.js";
 import { taskLines } from "./tasks.js";
+import { worklistScreen } from "./worklist.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { DueRow } from "../types.js" */
 
 const firstRows = 6;
-const kinds = ["tourniquet", "packs", "theatre", "dose", "observations", "referral", "other"];
+const departments = /** @type {const} */ (["lab", "xray"]);
+const kinds = ["tourniquet", "packs", "theatre", "dose", "offer", "observations", "referral", "lab", "xray", "other"];
 
 /**
  * @param {DueRow} task
@@ -71,6 +73,11 @@ export function dueScreen(ward) {
     const rowsOf = (group) => rows.filter((task) => groupOf(task) === group).map((task) => row(task, ward));
     return [
       notice,
+      h(
+        "div",
+        { class: "grid" },
+        departments.map((one) => button(t(`requests.list_${one}`), () => open(worklistScreen(one)), "quiet")),
+      ),
       h("div", { class: "filters" }, kinds.map(filter)),
       ...["tourniquets", "now", "soon"].map((group) => section(t(`task.heading_${group}`), rowsOf(group))),
       rows.length === 0 && nothing(t("task.nothing")),

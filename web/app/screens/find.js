@@ -1,30 +1,18 @@
 // Finds a patient of any ward by wristband or name, and blood by its number. A scanner that types and presses Enter opens the chart.
 import { fill, h } from "../../common/dom.js";
-import { t, term } from "../../common/messages.js";
+import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { open } from "../navigation.js";
 import { button, careButton, empty } from "../parts.js";
 import { scanner } from "../scanner.js";
-import { dotted, wardName } from "../words.js";
 import { unitRow } from "./blood.js";
 import { chartScreen } from "./chart.js";
+import { matchRow } from "./match.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Found, Match } from "../types.js" */
+/** @import { Found } from "../types.js" */
 
 const searchAgainMs = 1000; // while what was found may be out of date
-
-/** @param {Match} match */
-export function matchRow({ key, name, ward, left, discharged }) {
-  const outcome = discharged ? t("patient.discharged", { outcome: term("outcome", discharged) }) : t("find.left");
-  const label = h(
-    "span",
-    {},
-    h("strong", {}, name || t("patient.no_name")),
-    h("small", {}, dotted(key, wardName(ward), left && outcome)),
-  );
-  return button(label, () => open(chartScreen(key)), "row");
-}
 
 /**
  * @param {Found} found
@@ -38,7 +26,7 @@ function listed({ lacks, matches, more, exact, units }, text, ward) {
     lacks !== "" && h("p", { class: "lacks caution", role: "status" }, lacks),
     more > 0 &&
       h("p", { class: "lacks caution" }, t("find.showing", { shown: matches.length, all: matches.length + more })),
-    matches.map(matchRow),
+    matches.map((match) => matchRow(match, chartScreen)),
     units.map(unitRow),
     nothing && empty(t("find.no_match")),
     // A wristband that this phone has not met may be the start of ones that it has.
@@ -46,7 +34,7 @@ function listed({ lacks, matches, more, exact, units }, text, ward) {
       units.length === 0 &&
       (nothing || wristband !== undefined) && [
         button(t("find.open", { wristband: text }), () => open(chartScreen(text)), "wide"),
-        careButton(t("find.register"), () => open(registerForm(ward, wristband)), "wide"),
+        careButton(t("find.register"), () => open(registerForm(ward, chartScreen, wristband)), "wide"),
       ],
   ];
 }

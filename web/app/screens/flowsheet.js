@@ -2,40 +2,32 @@
 import { h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
-import { vitalsForm } from "../forms/care.js";
-import { fluidsForm, labsForm } from "../forms/measurements.js";
-import { open, refresh } from "../navigation.js";
-import { button, careButton, patientHeading } from "../parts.js";
+import { labsForm } from "../forms/requests.js";
+import { descriptorOf, descriptors, labelled } from "../kinds.js";
+import { refresh } from "../navigation.js";
+import { button, patientHeading } from "../parts.js";
 import { capital, when } from "../words.js";
+import { formButtons } from "./buttons.js";
 import { flagCard } from "./flag.js";
+import { grid } from "./grid.js";
 import { vitalsPlots } from "./plot.js";
 /** @import { Screen } from "../navigation.js" */
-/** @import { Balance, Cell, Column, Flowsheet } from "../types.js" */
-
-/** @typedef {{ label: string, cells: (Cell | undefined)[], total?: boolean }} GridRow */
+/** @import { Balance, Column, Flowsheet } from "../types.js" */
 
 const setsAtATime = 12;
-const signs = ["pulse", "systolic", "diastolic", "resp", "spo2", "oxygen", "temp", "gcs", "refill", "pain", "weight"];
-const fluidsIn = ["oral", "iv", "blood"];
-const fluidsOut = ["urine", "drain", "gastric", "other", "surgery"];
 
-/**
- * A table that scrolls sideways. Rows with nothing in them are left out.
- * @param {string[]} headings
- * @param {GridRow[]} rows
- */
-function grid(headings, rows) {
-  if (headings.length === 0) return h("small", {}, t("flowsheet.nothing"));
-  const head = headings.map((heading) => h("th", { scope: "col" }, heading));
-  const body = rows
-    .filter(({ cells }) => cells.some(Boolean))
-    .map(({ label, cells, total }) => {
-      const values = cells.map((cell) => h("td", { class: cell?.abnormal && "danger" }, cell?.text));
-      return h("tr", { class: total && "total" }, h("th", { scope: "row" }, label), values);
-    });
-  const table = h("table", {}, h("thead", {}, h("tr", {}, h("th"), head)), h("tbody", {}, body));
-  return h("div", { class: "flowsheet sideways", tabindex: 0 }, table);
+/** The fields of a set of vital signs, in the order in which its line has them. */
+function signs() {
+  const { fields = [], line } = descriptorOf("vitals");
+  const names = (line?.parts ?? []).flatMap((part) => part.fields);
+  return names.flatMap((name) => fields.filter((field) => field.name === name));
 }
+
+/** @param {boolean} out The ways by which fluid leaves the body, or else those by which it enters. */
+const routes = (out) =>
+  descriptors()
+    .flatMap(({ fields = [] }) => fields)
+    .flatMap(({ balance }) => (balance && Boolean(balance.out) === out ? balance.route : []));
 
 /** @param {Column[]} columns */
 const times = (columns) => columns.map(({ at }) => when(at));
@@ -45,7 +37,10 @@ function vitalsGrid(sets) {
   const scores = sets.map(
     ({ score }) => score && { text: `${score.partial ? "≥" : ""}${score.points}`, abnormal: Boolean(score.level) },
   );
-  const rows = signs.map((sign) => ({ label: t(`care.${sign}`), cells: sets.map(({ cells }) => cells[sign]) }));
+  const rows = signs().map(({ name, label }) => ({
+    label: labelled(label),
+    cells: sets.map(({ cells }) => cells[name]),
+  }));
   return grid(times(sets), [{ label: sets[0]?.score?.name ?? "", cells: scores, total: true }, ...rows]);
 }
 
@@ -59,9 +54,9 @@ function fluidsGrid(days) {
   const headings = days.map((_, i) => t(`flowsheet.day${i}`));
   return [
     grid(headings, [
-      ...fluidsIn.map(route),
+      ...routes(false).map(route),
       { label: t("flowsheet.in"), cells: days.map((day) => ml(day.in)), total: true },
-      ...fluidsOut.map(route),
+      ...routes(true).map(route),
       { label: t("flowsheet.out"), cells: days.map((day) => ml(day.out)), total: true },
       { label: t("flowsheet.balance"), cells: balances, total: true },
     ]),
@@ -100,9 +95,7 @@ export function flowsheetScreen(key) {
       h(
         "div",
         { class: "grid three" },
-        careButton(t("chart.vitals"), () => open(vitalsForm(chart))),
-        careButton(t("flowsheet.fluids"), () => open(fluidsForm(chart))),
-        careButton(t("flowsheet.labs"), () => open(labsForm(chart))),
+        formButtons(chart, "trends", [{ place: 30, label: t("flowsheet.labs"), form: () => labsForm(chart) }]),
       ),
       h("h2", {}, t("flowsheet.vitals_heading")),
       vitalsGrid(vitals),
@@ -110,6 +103,8 @@ export function flowsheetScreen(key) {
       vitalsPlots(vitals),
       h("h2", {}, t("flowsheet.fluids_heading")),
       fluidsGrid(sheet.fluids),
+      sheet.fluids_in_doubt > 0 &&
+        h("p", { class: "lacks caution" }, t("flowsheet.stay_in_doubt", { n: sheet.fluids_in_doubt })),
       h("h2", {}, t("flowsheet.labs_heading")),
       labsGrid(sheet),
       sheet.earlier > 0 && button(t("history.earlier", { n: sheet.earlier }), showEarlier, "wide"),

@@ -9,6 +9,7 @@ import { inFull, siteNow } from "../time.js";
 import { alertText, decidedHazards, dotted, nameOf, standingAlerts, vitalsText, wardName, when } from "../words.js";
 import { orderLines } from "./drugs.js";
 import { flagLine } from "./flag.js";
+import { itemLines, measuredLines } from "./items.js";
 import { taskLines } from "./tasks.js";
 /** @import { Screen } from "../navigation.js" */
 /** @import { Chart, Status } from "../types.js" */
@@ -39,9 +40,11 @@ function row(chart, ward) {
       {},
       flagLine(chart),
       line(chart.complaint),
+      itemLines(chart),
       surgeries.map((note) => line(note.text)),
       chart.taken_out?.map(({ text, at }) => line(dotted(text, when(at)))),
       line(vitalsText(chart)),
+      measuredLines(chart),
     ),
     h(
       "td",

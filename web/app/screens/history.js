@@ -1,10 +1,12 @@
 // What a patient's chart and a blood unit's have in common: what it may lack, its alerts, and its records.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
-import { addendumForm } from "../forms/care.js";
 import { correctionForm } from "../forms/correction.js";
-import { decideButton } from "../forms/decision.js";
+import { checkedButton, isUnchecked } from "../forms/checked.js";
+import { acknowledgeButton, decideButton } from "../forms/decision.js";
+import { addendumForm } from "../forms/plain.js";
 import { openRestrictedNote } from "../forms/restricted.js";
+import { descriptorOf } from "../kinds.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { mayWrite } from "../role.js";
@@ -32,7 +34,14 @@ export function caveats(page) {
   return [
     !(mixed && page.complete) && h("p", { class: page.complete ? "lacks" : "lacks caution" }, page.lacks),
     ...conflicts.map((alert) =>
-      h("p", { class: "problem" }, alertText(alert), alert.hazard && [h("br"), decideButton(alert)]),
+      h(
+        "p",
+        { class: "problem" },
+        alertText(alert),
+        alert.hazard && [h("br"), decideButton(alert)],
+        alert.kind === "critical" && [h("br"), acknowledgeButton(alert)],
+        isUnchecked(alert) && [h("br"), checkedButton(alert)],
+      ),
     ),
     ...late.slice(-lateAtATime).map((alert) => h("p", { class: "lacks caution" }, alert.text)),
     more > 0 && h("p", { class: "lacks caution" }, t("history.more_late", { n: more })),
@@ -56,7 +65,7 @@ function byline({ id, time, author }, page) {
 function row(line, page) {
   const state = page.states[line.id];
   const hazard = page.alerts.find(({ id, hazard }) => hazard && id === line.body?.alert);
-  const addendum = line.kind === "surgery" && !line.struck && "orders" in page;
+  const addendum = descriptorOf(line.kind).form?.addendum !== undefined && !line.struck && "orders" in page;
   return h(
     "li",
     { class: line.missing ? "caution" : undefined },

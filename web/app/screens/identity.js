@@ -6,7 +6,8 @@ import { registerForm } from "../forms/identity.js";
 import { onePersonForm, rivalText, sortForm, splitForm } from "../forms/split.js";
 import { leave, open } from "../navigation.js";
 import { button, careButton, section } from "../parts.js";
-import { matchRow } from "./find.js";
+import { matchRow } from "./match.js";
+/** @import { ScreenOf } from "../navigation.js" */
 /** @import { Chart, Rival, Unsorted } from "../types.js" */
 
 /**
@@ -55,8 +56,9 @@ export const identityDoubts = (chart) => [
  * Stands in for the chart of a wristband that has no records, which is usually a slip for another.
  * @param {Chart} chart
  * @param {() => unknown} openAnyway
+ * @param {ScreenOf} chartScreen
  */
-export async function unknownWristband({ key }, openAnyway) {
+export async function unknownWristband({ key }, openAnyway, chartScreen) {
   const [{ ward, online }, { matches }] = await Promise.all([
     call("status"),
     call("find", key.match(/\p{N}+/u)?.[0] ?? key),
@@ -64,8 +66,15 @@ export async function unknownWristband({ key }, openAnyway) {
   return [
     h("p", { class: "problem" }, t("find.no_patient", { wristband: key })),
     !online && h("p", { class: "lacks caution" }, t("find.elsewhere")),
-    section(t("find.did_you_mean"), matches.slice(0, 5).map(matchRow)),
-    careButton(t("find.register_this", { wristband: key }), () => leave(registerForm(ward, key)), "primary wide"),
+    section(
+      t("find.did_you_mean"),
+      matches.slice(0, 5).map((match) => matchRow(match, chartScreen)),
+    ),
+    careButton(
+      t("find.register_this", { wristband: key }),
+      () => leave(registerForm(ward, chartScreen, key)),
+      "primary wide",
+    ),
     button(t("find.record_anyway"), openAnyway, "wide"),
   ];
 }

@@ -2,11 +2,11 @@
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
-import { decideButton } from "../forms/decision.js";
+import { isUnchecked } from "../forms/checked.js";
+import { acknowledgeButton, decideButton } from "../forms/decision.js";
 import { listStanding } from "../lacks.js";
 import { open, refresh } from "../navigation.js";
-import { button, careButton, empty } from "../parts.js";
-import { record } from "../record.js";
+import { button, empty } from "../parts.js";
 import { steady } from "../steady.js";
 import { alertText, isToSort, reason, when } from "../words.js";
 import { unitScreen } from "./blood.js";
@@ -16,13 +16,9 @@ import { chartScreen } from "./chart.js";
 
 const shown = 40;
 
-/**
- * @param {Notice} notice
- * @param {string} form
- */
-async function acknowledge({ alert, refused, entity }, form) {
+/** @param {Notice} notice Of a write of this phone's. */
+async function dismiss({ refused }) {
   try {
-    if (alert) await record({ ...entity, kind: "acknowledge", body: { alert: alert.id }, form });
     if (refused) await call("dismiss", refused).then(steady);
     await refresh();
   } catch (error) {
@@ -33,7 +29,6 @@ async function acknowledge({ alert, refused, entity }, form) {
 /** @param {Notice} notice */
 function card(notice) {
   const { entity, about, text, time, alert } = notice;
-  const form = crypto.randomUUID();
   const screen = entity.type === "patient" ? chartScreen : unitScreen;
   return h(
     "article",
@@ -47,8 +42,8 @@ function card(notice) {
       alert?.hazard
         ? decideButton(alert)
         : !notice.held &&
-            !(alert && isToSort(alert)) &&
-            (alert ? careButton : button)(t("inbox.acknowledge"), () => acknowledge(notice, form)),
+            !(alert && (isToSort(alert) || isUnchecked(alert))) &&
+            (alert ? acknowledgeButton(alert) : button(t("inbox.acknowledge"), () => dismiss(notice))),
     ),
   );
 }

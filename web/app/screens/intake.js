@@ -130,6 +130,10 @@ function casualtyForm(done) {
     form.inert = false;
   }
 
+  // A scanner types, and its number must replace one that was made up, and not be added to it.
+  wristband.addEventListener("beforeinput", () => {
+    if (wristband.value === madeUp.key) wristband.select();
+  });
   wristband.addEventListener("keydown", ({ key }) => {
     if (key !== "Enter") return;
     scannerTypes = true;

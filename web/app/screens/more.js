@@ -7,13 +7,13 @@ import { updateReady, version } from "../install.js";
 import { changePin, lock } from "../lock.js";
 import { open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
-import { scanner } from "../scanner.js";
 import { change, settings } from "../settings.js";
 import { saveFile } from "../shell.js";
 import { currentSite } from "../sites.js";
 import { mayBeEvicted } from "../standing.js";
 import { reason, wardName } from "../words.js";
 import { mayRead, mayWrite } from "../role.js";
+import { addressScreen, codeScreen } from "./address.js";
 import { admitScreen } from "./admit.js";
 import { handoverScreen } from "./handover.js";
 import { kitScreen } from "./kit.js";
@@ -23,8 +23,11 @@ import { sitesScreen } from "./sites.js";
 /** @import { Status } from "../types.js" */
 
 /** @param {Status} status */
-function warnings({ phones }) {
+function warnings({ phones, online, copies }) {
+  // Firefox dials hubs only by the default route, which may be mobile data, unless the site may always use the camera.
+  const mayLackHubs = !online && copies.alone && navigator.userAgent.includes("Firefox/");
   return [
+    mayLackHubs && t("more.firefox_camera"),
     phones < 3 && t("more.few_phones", { n: phones }),
     mayBeEvicted() && t("more.evictable"),
     !("durability" in IDBTransaction.prototype) && t("more.not_durable"),
@@ -36,11 +39,12 @@ function warnings({ phones }) {
 const records = (n) => t("list.records", { n });
 
 /** @param {Pick<Status, "online" | "local" | "sending" | "copies">} status */
-function unsavedRows({ online, local, sending, copies: { copied } }) {
-  if (online || copied === 0)
+function unsavedRows({ online, local, sending, copies: { copied, shared } }) {
+  if (online || copied + shared === 0)
     return { "state.local": records(local), [online ? "state.stamped" : "state.maybe_local"]: records(sending) };
   return {
-    [sending > 0 ? "state.maybe_local" : "state.local"]: records(local + sending - copied),
+    [sending > 0 ? "state.maybe_local" : "state.local"]: records(local + sending - copied - shared),
+    ...(shared > 0 && { "state.shared": records(shared) }),
     "state.copied": records(copied),
   };
 }
@@ -77,42 +81,6 @@ function alwaysOnSwitch() {
   const hint = h("small", {}, t("more.always_on_hint"));
   const box = h("input", { type: "checkbox", checked: alwaysOn, onchange });
   return h("label", { class: "tick" }, box, h("span", {}, t("more.always_on"), hint));
-}
-
-const lookForMs = 15_000;
-
-/** Resolves to whether the phone has a server, as soon as it does or has looked for long enough. */
-async function serverAnswers() {
-  for (const end = Date.now() + lookForMs; Date.now() < end;) {
-    await new Promise((resolve) => setTimeout(resolve, 500));
-    if ((await call("status")).online) return true;
-  }
-  return false;
-}
-
-/** @returns {Screen} */
-function addressScreen() {
-  const input = h("input", { required: true, inputmode: "url", dir: "ltr", autocapitalize: "none" });
-  const outcome = h("p", { role: "status" });
-  let attempts = 0;
-  function look() {
-    const attempt = ++attempts;
-    const tell = (/** @type {string} */ text) => void (attempt === attempts && fill(outcome, text));
-    const fail = (/** @type {unknown} */ error) => tell(reason(error));
-    return call("lookAt", input.value).then(() => {
-      tell(t("more.looking"));
-      serverAnswers().then((found) => tell(found ? t("more.found") : t("more.not_found")), fail);
-    }, fail);
-  }
-  /** @param {Event} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    return look();
-  };
-  const label = h("label", {}, t("more.address"), input);
-  const form = h("form", { onsubmit }, label, h("button", { class: "primary wide" }, t("more.look")), outcome);
-  const camera = scanner(input, look);
-  return { title: t("more.address_title"), draw: () => [camera, form] };
 }
 
 /**
@@ -173,6 +141,7 @@ export function moreScreen(status, redraw) {
     h("h2", {}, t("more.this_phone")),
     await facts(status()),
     ...warnings(status()),
+    status().online && button(t("moved.show"), () => open(codeScreen()), "wide"),
     button(t("more.file"), () => open(sendAsFileScreen(status())), "wide"),
     button(t("sites.title"), () => open(sitesScreen(status)), "wide"),
     button(t("kit.title"), () => open(kitScreen()), "quiet wide"),

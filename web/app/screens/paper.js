@@ -9,6 +9,7 @@ import { mayWrite } from "../role.js";
 import { dated, inFull, siteNow } from "../time.js";
 import { alertText, capital, decidedHazards, distinct, dotted, nameOf, standingAlerts, wardName } from "../words.js";
 import { orderLines } from "./drugs.js";
+import { fluidsText, itemsOnPaper } from "./items.js";
 import { referScreen } from "./refer.js";
 import { taskLines } from "./tasks.js";
 /** @import { Child } from "../../common/dom.js" */
@@ -53,7 +54,7 @@ function standing(paper) {
   const unsaved = paper.unsaved > 0 && t("paper.unsaved", { n: paper.unsaved });
   const conflicts = standingAlerts(paper.alerts).filter((alert) => alert.kind !== "late");
   return [
-    h("p", { class: paper.complete && !unsaved ? "lacks" : "lacks caution" }, paper.lacks, unsaved && ` ${unsaved}`),
+    (paper.lacks || unsaved) && h("p", { class: "lacks caution" }, paper.lacks, unsaved && ` ${unsaved}`),
     ...conflicts.map((alert) => h("p", { class: "problem" }, alertText(alert))),
   ];
 }
@@ -62,7 +63,8 @@ function standing(paper) {
 function identity(paper) {
   const { keys, key, sex, age, born, blood_group, group_withheld, allergies, triage } = paper;
   const group = group_withheld ? t("paper.group_in_doubt") : blood_group && t("paper.group", { group: blood_group });
-  const listed = allergies.map(({ substance, reaction, severity }) => {
+  const listed = allergies.map(({ substance: stored, reaction, severity }) => {
+    const substance = term("class", stored);
     const effect = say([reaction, term("severity", severity)]);
     return effect ? t("paper.allergy", { substance, effect }) : substance;
   });
@@ -148,7 +150,7 @@ export function paperScreen(key) {
     const notes = paper.earlier_notes > 0 ? t("paper.latest_notes") : t("paper.notes");
     return [
       button(t("paper.print"), printAfresh, "primary wide"),
-      mayWrite() && button(t("referral.send"), () => open(referScreen(key)), "wide"),
+      mayWrite() && button(t("referral.send"), () => open(referScreen(paper)), "wide"),
       h(
         "article",
         { class: "paper" },
@@ -161,6 +163,7 @@ export function paperScreen(key) {
           decidedHazards(paper.alerts, dated).map((text) => line(text)),
         ),
         section(t("referral.heading"), letter(paper)),
+        itemsOnPaper(paper, dated),
         section(
           t("paper.tasks"),
           paper.tasks.map((task) => line(taskLines(task, dated))),
@@ -176,6 +179,16 @@ export function paperScreen(key) {
         ),
         section(t("paper.courses"), paper.courses.map(courseEntry)),
         section(t("paper.signs"), signs(paper)),
+        section(t("paper.labs"), paper.labs.map(entry)),
+        section(t("task.xray"), paper.xrays.map(entry)),
+        section(t("flowsheet.fluids"), paper.fluids ? [line(fluidsText(paper))] : []),
+        section(
+          t("forms.title"),
+          paper.answered
+            .filter(({ body }) => body.on_paper !== false)
+            .toReversed()
+            .map(entry),
+        ),
         section(notes, paper.notes.map(entry)),
         h("p", { class: "signature" }, t("paper.signature", { patient: [nameOf(paper), paper.key] })),
       ),

@@ -20,7 +20,7 @@ export function receivedSection(chart) {
         "div",
         { class: "grid" },
         careButton(t("referral.decline"), () => open(declineForm(chart, offer)), "quiet"),
-        careButton(t("referral.continue"), () => open(continueForm(chart, offer))),
+        careButton(t("referral.continue"), async () => open(await continueForm(chart, offer))),
       ),
     );
   return [

@@ -6,8 +6,7 @@ import { open, refresh } from "../navigation.js";
 import { button, careButton, triageTag } from "../parts.js";
 import { record } from "../record.js";
 import { dotted, nameOf, reason, when } from "../words.js";
-import { chartScreen } from "./chart.js";
-
+/** @import { ScreenOf } from "../navigation.js" */
 /** @import { Summary, ToSort } from "../types.js" */
 
 /**
@@ -38,8 +37,9 @@ function question(patient, { records, text, earlier, later }) {
 /**
  * A patient's cards for the board's To sort.
  * @param {Summary} patient
+ * @param {ScreenOf} chartScreen
  */
-export const toSortCards = (patient) =>
+export const toSortCards = (patient, chartScreen) =>
   (patient.to_sort ?? []).map((item) => {
     const who = h("span", {}, h("strong", {}, nameOf(patient)), h("small", {}, patient.key));
     const heading = button([triageTag(patient), who], () => open(chartScreen(patient.key)), "row");

@@ -1,6 +1,7 @@
 // A patient's tasks: on their chart, in the ward's list, and on paper.
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
+import { askedFor, resultForm } from "../forms/requests.js";
 import { doneForm } from "../forms/task.js";
 import { open } from "../navigation.js";
 import { careButton, section } from "../parts.js";
@@ -9,7 +10,7 @@ import { dotted } from "../words.js";
 /** @import { Chart, Task } from "../types.js" */
 
 /** @param {Task} task */
-const titleOf = ({ kind, text }) => dotted(t(`task.${kind}`), text);
+const titleOf = (task) => dotted(t(`task.${task.kind}`), askedFor(task));
 
 /**
  * What a task is, and when it is due.
@@ -34,6 +35,9 @@ export function taskLines(task, time = when) {
   ];
 }
 
+/** @param {Task} task */
+const isRequest = ({ kind }) => kind === "lab" || kind === "xray";
+
 /**
  * The chart's open tasks. Its doses are beside their orders, and its observations show only once they are due.
  * @param {Chart} chart
@@ -45,7 +49,11 @@ export function taskSection(chart) {
       "div",
       { class: "card task" },
       h("div", {}, taskLines(task)),
-      task.record && careButton(t("task.done"), () => open(doneForm(chart, task, titleOf(task)))),
+      isRequest(task) && careButton(t("requests.result"), async () => open(await resultForm(chart, task))),
+      task.record &&
+        careButton(t(isRequest(task) ? "requests.cancel" : "task.done"), () =>
+          open(doneForm(chart, task, titleOf(task))),
+        ),
     );
   const shown = chart.tasks.filter(({ kind, record, due }) => record || (kind === "observations" && due <= siteNow()));
   return section(t("task.heading"), shown.map(card));

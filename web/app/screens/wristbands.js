@@ -1,7 +1,7 @@
 // Sheets of wristbands to print and cut. Their numbers are random, so any phone can make more with no server.
-import { fill, h, svg } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
-import { encode } from "../../common/vendor/uqr.js";
+import { qrCode } from "../../common/qr.js";
 import { call } from "../engine.js";
 import { button } from "../parts.js";
 import { currentSite } from "../sites.js";
@@ -9,16 +9,9 @@ import { currentSite } from "../sites.js";
 
 const bandsOnASheet = 7;
 
-/** @param {string} text */
-function qrCode(text) {
-  const { size, data } = encode(text, { ecc: "Q", border: 4 }); // it still reads with a quarter of it soiled
-  const squares = data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")));
-  return svg("svg", { viewBox: `0 0 ${size} ${size}` }, svg("path", { d: squares.join("") }));
-}
-
 /** @param {{ key: string }} wristband */
 export function band({ key }) {
-  return h("div", { class: "band" }, qrCode(key), h("strong", {}, key, h("small", {}, currentSite()?.name)));
+  return h("div", { class: "band" }, qrCode(key, "Q"), h("strong", {}, key, h("small", {}, currentSite()?.name)));
 }
 
 /** @returns {Screen} */

@@ -14,5 +14,7 @@ WebAssembly.instantiateStreaming(fetch("../built/lifeboat.wasm"), go.importObjec
 self.addEventListener("message", async (event) => {
   const { id, method, argument } = /** @type {MessageEvent} */ (event).data;
   const call = await started;
-  call(method, argument, (result, error) => postMessage({ id, result, error }));
+  call(method, argument, (result, error) =>
+    postMessage({ id, result, error }, { transfer: typeof result === "string" ? [] : [result.buffer] }),
+  );
 });

@@ -10,5 +10,9 @@ declare class Go {
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
-/** Calls a method of the Go app. The argument and the result are JSON. */
-type GoCall = (method: string, argument: string, done: (result: string, error: string) => void) => void;
+/** Calls a method of the Go app. The argument and the result are JSON, or both are bytes: see app/framing.js. */
+type GoCall = (
+  method: string,
+  argument: string | Uint8Array,
+  done: (result: string | Uint8Array, error: string) => void,
+) => void;

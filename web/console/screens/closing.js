@@ -11,6 +11,7 @@ import { count, lastContact, moment, some } from "../words.js";
  * @typedef {object} Closing
  * @property {{at: string, entries: number, checkpoint?: string}} [checked]
  * @property {number} unarchived
+ * @property {number} unsaved_pieces
  */
 
 const files = {
@@ -136,18 +137,38 @@ function eraseCard(lock) {
   );
 }
 
+function piecesCard() {
+  const file = h("input", { type: "file", required: true });
+  async function check() {
+    const answer = await upload("piece-checks", file.files?.[0] ?? new Blob(), () => {});
+    const left = /** @type {{unsaved_pieces: number}} */ (answer).unsaved_pieces;
+    if (left > 0) throw new Error(`${count(left, "piece")} came in after that file. Save the pieces again.`);
+  }
+  return card(
+    "5. Save the pieces",
+    h(
+      "p",
+      {},
+      "Some phones have pieces of the records that are missing. A phone that was thought lost may yet complete them. Save them beside the archive, and read the file back.",
+    ),
+    h("p", {}, serverFile("Save the pieces", "pieces")),
+    form("Check the pieces", check, field("File of pieces", file)),
+  );
+}
+
 /**
  * @param {Phone} phone
  * @param {Closing} closing
  * @param {number} missing
  */
-function erasing(phone, { unarchived }, missing) {
+function erasing(phone, { unarchived, unsaved_pieces: pieces }, missing) {
   if (phone.retired) return h("span", { class: "good" }, "Erased");
   if (phone.revoked) return h("span", { class: "bad" }, "Revoked, and not known to be erased");
   if (!phone.retiring) return h("span", { class: "warn" }, "Not erased: revoke it, and open the app on it");
   if (!phone.online) return h("span", { class: "warn" }, "Not erased: open the app on it");
   let why = "if this lasts, look in its inbox";
   if (missing > 0) why = "it may have parts of the records that were written off";
+  if (pieces > 0) why = "save the pieces, above";
   if (unarchived > 0) why = "some records are not in the archive";
   return h("span", { class: "warn" }, `Not erased yet: ${why}`);
 }
@@ -177,6 +198,7 @@ function phonesCard({ phones, missing }, closing) {
 export function closeMission() {
   const verdict = h("div", { role: "status" });
   const lock = h("fieldset", { class: "plain", disabled: true });
+  const pieces = h("div", { hidden: true }, piecesCard());
   const phones = h("div");
   let shown = "";
   /** @param {Status} status */
@@ -185,8 +207,9 @@ export function closeMission() {
     if (JSON.stringify(closing) !== shown) fill(verdict, verdictOf(closing));
     shown = JSON.stringify(closing);
     lock.disabled = !closing.checked || closing.unarchived > 0 || incomplete(status);
+    pieces.hidden = closing.unsaved_pieces === 0;
     refresh(phones, h("div", {}, status.closed && phonesCard(status, closing)));
     return h("div", {}, gatherCard(status), saveCard(status));
   }
-  return { live, after: [checkCard(verdict), eraseCard(lock), phones] };
+  return { live, after: [checkCard(verdict), eraseCard(lock), pieces, phones] };
 }

@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { answersQuery, questionList, showAgain } from "../answers.js";
 import { call, Refusal } from "../api.js";
 import { roleSelect } from "../roles.js";
-import { drawSlip, madeHere, noteStates, remember, wordSlipsIn } from "../slips.js";
+import { drawSlip, languageChoice, madeHere, noteStates, remember } from "../slips.js";
 import { card, careful, field, form, table } from "../ui.js";
 import { count, some } from "../words.js";
 
@@ -155,27 +155,15 @@ function unusedCard(unused) {
   );
 }
 
-async function languageOptions() {
-  const names = /** @type {Record<string, string>} */ (await call("GET", "languages"));
-  return Object.entries(names).map(([value, name]) => h("option", { value, selected: value === "en" }, name));
-}
-
 /**
  * @param {Addresses} addresses
  * @returns {Screen}
  */
 export function enrol(addresses) {
-  const language = h("select");
-  /** The tag of the language that slips are worded in. */
-  let worded = "";
+  const languages = languageChoice();
   /** @param {Status} status */
   async function live(status) {
-    if (language.options.length === 0) fill(language, await languageOptions());
-    if (worded !== language.value) {
-      const chosen = language.value;
-      await wordSlipsIn(chosen);
-      worded = chosen;
-    }
+    await languages.follow();
     const made = madeHere(); // before asking, so that a slip made meanwhile is not taken for a dead one
     const { slips: unused, states } = await invitations();
     noteStates(made, states);
@@ -190,5 +178,8 @@ export function enrol(addresses) {
       ),
     );
   }
-  return { before: h("div", { class: "screen-only" }, listCard(), field("Language of the slips", language)), live };
+  return {
+    before: h("div", { class: "screen-only" }, listCard(), field("Language of the slips", languages.element)),
+    live,
+  };
 }

@@ -8,6 +8,7 @@ import { card, form, kitInput } from "../ui.js";
 
 const formats = {
   csv: "CSV, for a spreadsheet",
+  "csv-zip": "CSV, with each picture as a file",
   fhir: "FHIR R4",
   jsonl: "JSON Lines, exact",
   patients: "One row a patient",

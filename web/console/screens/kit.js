@@ -1,11 +1,11 @@
 // Changing the kit: phones agree to a code, the operator saves the new kit, and showing that ends the old one.
 import { fill, h } from "../../common/dom.js";
-import { call, Refusal, sentence } from "../api.js";
+import { call, changingSignIn, Refusal, sentence } from "../api.js";
 import { card, download, form, kitInput } from "../ui.js";
 import { count, some } from "../words.js";
 
 /** @import { KitPoll, Screen, Status } from "../types.js" */
-/** @typedef {{draft: string, code: string}} Draft */
+/** @typedef {{draft: string, code: string, issued?: boolean}} Draft */
 
 /** The draft is kept for as long as the tab, so that a reload does not change the code that staff are typing. */
 const draftKey = "kit-draft";
@@ -49,13 +49,6 @@ function describe({ needed, agreed, eligible, too_new: tooNew }) {
  */
 function gatherAgreement(place, { draft, code }) {
   const tally = h("div", { role: "status" });
-  async function issue() {
-    keepKit(place, /** @type {{kit: string, page: string}} */ (await call("POST", "kits", { draft })));
-  }
-  function giveUp() {
-    sessionStorage.removeItem(draftKey);
-    offerChange(place);
-  }
   async function follow() {
     do {
       await call("GET", `kit-agreements?code=${code}`).then(
@@ -72,11 +65,44 @@ function gatherAgreement(place, { draft, code }) {
       h("p", {}, "Go to staff in person. On their own phones they open More, then Change of kit, and type this code."),
       h("p", {}, h("strong", { id: "kit-code" }, code)),
       tally,
-      form("Make the new kit", issue),
-      h("p", {}, h("button", { type: "button", onclick: giveUp }, "Cancel")),
+      form("Make the new kit", () => issue(place, { draft, code })),
+      cancelButton(place),
     ),
   );
   void follow();
+}
+
+/**
+ * Has the server make the kit. One draft always gives the same kit, so after a reload this is asked again.
+ * @param {HTMLElement} place
+ * @param {Draft} begun
+ */
+async function issue(place, begun) {
+  const made = /** @type {{kit: string, page: string}} */ (await call("POST", "kits", { draft: begun.draft }));
+  sessionStorage.setItem(draftKey, JSON.stringify({ ...begun, issued: true }));
+  keepKit(place, made);
+}
+
+/**
+ * Goes back to the step that this tab had reached.
+ * @param {HTMLElement} place
+ */
+function resume(place) {
+  /** @type {Draft | null} */
+  const begun = JSON.parse(sessionStorage.getItem(draftKey) ?? "null");
+  if (!begun) return offerChange(place);
+  if (!begun.issued) return gatherAgreement(place, begun);
+  // A server that has begun the last step no longer makes that kit.
+  issue(place, begun).catch(() => fill(place, card("Finish the change", finishForm(place), cancelButton(place))));
+}
+
+/** @param {HTMLElement} place */
+function cancelButton(place) {
+  function giveUp() {
+    sessionStorage.removeItem(draftKey);
+    offerChange(place);
+  }
+  return h("p", {}, h("button", { type: "button", onclick: giveUp }, "Cancel"));
 }
 
 /**
@@ -90,21 +116,25 @@ function keepKit(place, made) {
     ["Test the printed page, by typing it in below."],
     ["Choose the saved kit, and end the old one. Until then the old kit works too."],
   ].map((step) => h("li", {}, ...step));
-  fill(place, card("Keep two copies of the new kit", h("ol", {}, steps), finishForm(place, made.kit)));
+  fill(
+    place,
+    card("Keep two copies of the new kit", h("ol", {}, steps), finishForm(place, made.kit), cancelButton(place)),
+  );
 }
 
 /**
  * Takes the last step as far as it can go now. The server restarts in the middle of it. This browser signs in with the
- * new kit as soon as it can, since a sign-in with the old one is about to end.
+ * new kit as soon as it can, since a sign-in with the old one is about to end. It is not done until it has.
  * @param {string} kit
  * @returns {Promise<{done: boolean, waiting?: string}>}
  */
 async function tryToFinish(kit) {
   /** @param {Refusal} refusal */
-  const unlessTooSoon = (refusal) => (refusal.status === 403 ? undefined : Promise.reject(refusal));
+  const unlessTooSoon = (refusal) => (refusal.status === 403 ? false : Promise.reject(refusal));
   try {
-    await call("POST", "session", { kit }).catch(unlessTooSoon);
-    return /** @type {{done: boolean, waiting?: string}} */ (await call("POST", "kit-changes", { kit }));
+    const signedIn = await call("POST", "session", { kit }).then(() => true, unlessTooSoon);
+    const step = /** @type {{done: boolean, waiting?: string}} */ (await call("POST", "kit-changes", { kit }));
+    return { ...step, done: step.done && signedIn };
   } catch (error) {
     if (error instanceof Refusal && [0, 503].includes(error.status)) return { done: false, waiting: error.message };
     throw error;
@@ -138,7 +168,10 @@ function finishForm(place, original) {
     await call("POST", "kit-checks", { kit: await input.read(), original });
     fill(progress, "That copy of the new kit is sound.");
   }
-  return [form("End the old kit", finish, input.element, progress), original && form("Only test this copy", test)];
+  return [
+    form("End the old kit", () => changingSignIn(finish()), input.element, progress),
+    original && form("Only test this copy", test),
+  ];
 }
 
 /** @param {Status} status */
@@ -157,8 +190,6 @@ function present({ kit }) {
 /** @returns {Screen} */
 export function kitChange() {
   const steps = h("div");
-  const begun = sessionStorage.getItem(draftKey);
-  if (begun) gatherAgreement(steps, JSON.parse(begun));
-  else offerChange(steps);
+  resume(steps);
   return { live: (status) => h("div", {}, present(status)), after: steps };
 }

@@ -3,28 +3,26 @@ import { h } from "../../common/dom.js";
 import { call, Refusal } from "../api.js";
 import { headings } from "../headings.js";
 import { sparingly } from "../sparingly.js";
-import { card, careful, qr } from "../ui.js";
+import { card, careful } from "../ui.js";
 import { count, moment, some } from "../words.js";
 import { checkpointVerdict } from "./checkpoint.js";
 import { gapCards, tooManyCard, unheardCard } from "./gaps.js";
+import { addressCard, moveCard, moveVerdict, strandedByMove } from "./network.js";
 import { readinessCards } from "./readiness.js";
 import { rebuildCard } from "./rebuild.js";
 import { rehearsalCard } from "./rehearsal.js";
 import { newServerNotices } from "./servers.js";
 import { zoneCard } from "./zone.js";
 
-/** @import { Addresses, Exposure, Gaps, Screen, Status } from "../types.js" */
+/** @import { Exposure, Gaps, Screen, Status } from "../types.js" */
 
 /** Early in a rebuild nearly everything is missing, and listing it would only slow the server. */
 const mostToList = 100_000;
 /** With more than this, the page would stand still for seconds each time it asked for the list. */
 const mostToListAfterwards = 2_000_000;
 
-/**
- * @param {Addresses} addresses
- * @returns {Screen}
- */
-export function overview(addresses) {
+/** @returns {Screen} */
+export function overview() {
   const rebuild = rebuildCard();
   const zone = zoneCard();
   const [gaps, exposure] = [sparingly("gaps?limit=10"), sparingly("exposure")];
@@ -40,7 +38,8 @@ export function overview(addresses) {
       "div",
       {},
       standing(status),
-      !status.phones.some((phone) => phone.online) && noPhones(status, addresses),
+      moveCard(status),
+      !status.phones.some((phone) => phone.online) && noPhones(status),
       (rebuilding || status.missing > 0) && status.pages.length > 0 && rebuild(status),
       h(
         "div",
@@ -49,7 +48,7 @@ export function overview(addresses) {
         !listable && !rebuilding && tooManyCard(status),
         !rebuilding && readinessCards(status, /** @type {Exposure} */ (await exposure(status))),
         !rebuilding && rehearsalCard(status),
-        address(addresses),
+        !status.role.moved && addressCard(status),
       ),
     );
   }
@@ -142,8 +141,25 @@ export function verdict(status) {
   }
 }
 
-/** @param {Status} status */
-const exceptions = (status) => status.except.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`));
+/**
+ * After a raid most of the phones are exceptions, so many that are alike share a line.
+ * @param {Status} status
+ */
+function exceptions(status) {
+  const mostApart = 10;
+  let lines = status.except;
+  for (const fate of ["revoked", "written off"]) {
+    const pattern = new RegExp(`^phone (.*), ${fate}$`);
+    const names = lines.flatMap((line) => pattern.exec(line)?.[1] ?? []);
+    if (names.length > mostApart) {
+      lines = [
+        `${count(names.length, "phone")}, ${fate}: ${some(names)}`,
+        ...lines.filter((line) => !pattern.test(line)),
+      ];
+    }
+  }
+  return lines.map((exception) => h("p", { class: "warn" }, `Except: ${exception}.`));
+}
 
 /** @param {Status} status */
 function problems(status) {
@@ -174,9 +190,16 @@ function problems(status) {
  */
 const hasPredecessor = ({ servers }) => (servers ?? []).some((server) => !server.this && Boolean(server.last_term));
 
+/**
+ * Whether the verdict would ask staff to open the app, which does nothing for a phone that has lost the server's address.
+ * @param {Status} status
+ */
+const awaitsPhones = (status) =>
+  waitsForPhones(status) || Boolean(status.roll_call) || outOfTouch(status) || !status.stamping;
+
 /** @param {Status} status */
 function standing(status) {
-  const [title, text] = verdict(status);
+  const [title, text] = awaitsPhones(status) && strandedByMove(status) ? moveVerdict(status) : verdict(status);
   const [tone, proved] = status.checkpoint ? checkpointVerdict(status.checkpoint) : [];
   const online = status.phones.filter((phone) => phone.online).length;
   return h(
@@ -185,39 +208,41 @@ function standing(status) {
     h("h1", { role: "status" }, title),
     h("p", {}, text),
     status.checkpoint && h("p", { class: tone }, proved),
-    exceptions(status),
-    status.except.some((exception) => exception.includes("confirm-roster")) &&
+    status.stamping && exceptions(status), // until a phone has come there is no claim to qualify, and nothing can be confirmed
+    status.stamping &&
+      status.except.some((exception) => exception.includes("confirm-roster")) &&
       careful(
         "The list of phones is complete",
         "Does Phones list every phone that was ever enrolled at this site?",
         () => call("POST", "roster-confirmations", {}),
       ),
     problems(status),
+    status.role.site_lost && h("p", {}, h("a", { class: "button", href: "#lost" }, "The site was lost")),
     h("p", { class: "quiet" }, `${count(status.events, "record")} held. ${count(online, "phone")} connected.`),
     (status.checkpoint || hasPredecessor(status) || status.state !== "whole" || status.missing > 0) &&
       h("a", { class: "button", href: "#proof" }, "The rebuild's report"),
   );
 }
 
-/**
- * @param {Status} status
- * @param {Addresses} addresses
- */
-function noPhones(status, { server }) {
+/** @param {Status} status */
+function noPhones(status) {
+  const { url = location.origin, moved } = status.role;
   if (status.stamping && status.phones.length === 0) {
     return card("No phones yet", h("a", { class: "button primary", href: "#enrol" }, "Enrol the first phones"));
   }
-  const loopback = /^(localhost|127\..*|\[::1\])$/.test(new URL(server.url).hostname);
-  const address = h("strong", { class: "address" }, server.url);
+  const loopback = /^(localhost|127\..*|\[::1\])$/.test(new URL(url).hostname);
+  const address = h("strong", { class: "address" }, url);
   const causes = [
     loopback && [
       "Only this machine can reach the address. Connect it to the network, and start it with --listen :7443.",
     ],
-    [
+    !moved && [
       "Is the address the one that the phones know? This server is at ",
       address,
-      ". If the old one was elsewhere, give this machine the old address, in the router or its network settings.",
-      " Failing that, on each phone open More, press “The server has a new address”, and scan the code below.",
+      ". If the kit's page has another, give this machine that one, in the router or its network settings.",
+      " Failing that, staff press “Scan new address” in the app, and scan the code below or on ",
+      h("a", { href: "#network" }, "the poster"),
+      ".",
     ],
     ["Is the app open? A phone only connects while it is on the screen."],
     [
@@ -236,7 +261,3 @@ function noPhones(status, { server }) {
     ),
   );
 }
-
-/** @param {Addresses} addresses */
-const address = ({ server }) =>
-  card("This server's address", h("div", { class: "beside" }, h("p", { class: "address" }, server.url), qr(server)));

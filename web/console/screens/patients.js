@@ -1,7 +1,9 @@
 // What concerns many patients at once.
 import { h } from "../../common/dom.js";
+import { card } from "../ui.js";
 import { tableCards } from "./tables.js";
 import { findCard } from "./find.js";
+import { formsCard } from "./forms.js";
 import { importCard } from "./import.js";
 import { languageCard } from "./languages.js";
 import { questionCard } from "./questions.js";
@@ -19,7 +21,9 @@ export function patients() {
       findCard(),
       questionCard(),
       referCard(),
+      card("Evacuation", h("a", { class: "button", href: "#evacuate" }, "Pack every patient in care")),
       admitCard(),
+      formsCard(),
       ...tableCards(),
       languageCard(),
     ],

@@ -102,6 +102,17 @@ async function revokeTicked() {
   );
 }
 
+/** @param {string[]} names The unheard phones. */
+function writeOffUnheard(names) {
+  const question =
+    `Stop waiting for ${count(names.length, "phone")}? If they could have had the only copies of a record, ` +
+    `each chart that was in use gets a caution until a clinician has checked it.\n\n${names.join(", ")}`;
+  return (
+    names.length > 1 &&
+    careful("Stop waiting for all the unheard", question, () => call("POST", "write-offs", { phones: names }))
+  );
+}
+
 /** @returns {Screen} */
 export const phones = () => ({
   live(status) {
@@ -127,7 +138,13 @@ export const phones = () => ({
         count(rows.length, "phone"),
         advice,
         table(["Phone", "Ward", "State", "Last contact", "Copied while locked", "Role", ""], rows),
-        h("p", {}, h("button", { type: "button", onclick: revokeTicked }, "Shut out the ticked phones")),
+        h(
+          "p",
+          {},
+          h("button", { type: "button", onclick: revokeTicked }, "Shut out the ticked phones"),
+          " ",
+          writeOffUnheard(sorted.filter((p) => !p.online && status.unheard.includes(p.name)).map((p) => p.name)),
+        ),
       ),
     );
   },

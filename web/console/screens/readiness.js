@@ -15,6 +15,7 @@ export const readinessCards = (status, exposure) => [
   (exposure.phones_needed > 0 || exposure.warnings.length > 0) && promise(exposure),
   exposure.room && room(exposure.room, exposure.room_until),
   exposure.large_bodies && photos(exposure.large_bodies),
+  couldLose(exposure),
   loss(exposure),
   hubsCard(exposure),
   replacement(status),
@@ -40,6 +41,31 @@ const leftOut = ({ uncounted }) =>
   h("p", { class: "quiet" }, `Copies on ${count(uncounted, "phone")} not heard lately are not counted.`);
 
 /** @param {Exposure} exposure */
+function couldLose({ phones, can_lose, newest_can_lose, pictures_can_lose }) {
+  /** @type {[string, number | undefined][]} */
+  const kinds = [
+    ["The older records", can_lose],
+    [can_lose === undefined ? "The records" : "The newest records", newest_can_lose],
+    ["Photos", pictures_can_lose],
+  ];
+  /** @param {number} most */
+  const spare = (most) => (most > 0 ? `Any ${number(most)} of the ${count(phones, "phone")}` : "No phone to spare");
+  const rows = kinds.flatMap(([kind, most]) => (most === undefined ? [] : [[kind, spare(most)]]));
+  return (
+    rows.length > 0 &&
+    card(
+      "How many phones the site could lose",
+      table(["To keep all of", "It could lose, with the server"], rows),
+      h(
+        "p",
+        { class: "quiet" },
+        "A new record starts on three phones, and reaches the others at their next sync. So losing more than this usually costs the last few minutes.",
+      ),
+    )
+  );
+}
+
+/** @param {Exposure} exposure */
 const loss = (exposure) =>
   card(
     "If the server died now",
@@ -50,10 +76,16 @@ const loss = (exposure) =>
         ["Any one phone", lost(exposure.one_phone)],
         ["Any two phones", lost(exposure.two_phones)],
         [exposure.worst_ward ? `A whole ward (${exposure.worst_ward})` : "A whole ward", lost(exposure.ward)],
+        exposure.listening > 0 && ["Every hub", lost(exposure.with_hubs)],
+        ["Every phone on this shift", lost(exposure.shift, "warn")],
         ["Every phone that is not connected now", lost(exposure.away, "warn")],
-      ],
+      ].filter((row) => row !== false),
     ),
-    h("p", { class: "quiet" }, "This counts the phones alone, not a spare or a USB copy."),
+    h(
+      "p",
+      { class: "quiet" },
+      "This counts the phones alone, not a spare or a USB copy. This shift is the phones heard in the last four hours.",
+    ),
     leftOut(exposure),
   );
 
@@ -111,7 +143,7 @@ function room({ history_bytes, capacity_bytes, warning, forecast }, until) {
 const megabytes = (bytes) => `${number(Math.round(bytes / 1e6))} MB`;
 
 /** @param {NonNullable<Exposure["large_bodies"]>} large */
-const photos = ({ kept_bytes, left_bytes, bytes_per_day, waiting, add_bytes }) =>
+const photos = ({ kept_bytes, left_bytes, bytes_per_day, waiting, kept_elsewhere, add_bytes, until, advice }) =>
   card(
     "Room for photos",
     h(
@@ -122,6 +154,9 @@ const photos = ({ kept_bytes, left_bytes, bytes_per_day, waiting, add_bytes }) =
         : say(add_bytes > 0 ? "warn" : "good", `Room for ${megabytes(left_bytes)} more`),
       `. The phones keep ${megabytes(kept_bytes)}, and ${megabytes(bytes_per_day)} came in the last day.`,
     ),
+    until ? h("p", {}, `At that rate the room will end on ${day(until)}.`) : null,
+    kept_elsewhere > 0 ? h("p", {}, `A spare, a mirror or a USB copy has ${number(kept_elsewhere)} of those.`) : null,
+    advice ? h("p", {}, advice) : null,
     h("p", { class: "quiet" }, "In a rebuild, photos and other large records come last, and need more phones."),
   );
 
@@ -147,12 +182,24 @@ const copies = (exposure) =>
     leftOut(exposure),
   );
 
+/** @param {Status["mirrors"]} copies */
+function lag(copies) {
+  const behind = Math.min(...copies.map((copy) => copy.behind));
+  return behind === 0 ? "with everything" : `${count(behind, "record")} behind`;
+}
+
 /** @param {Status} status */
 function spare({ role, mirrors }) {
-  const copying = mirrors.filter((mirror) => !mirror.own);
-  if (copying.length === 0) return say("warn", role.spares ? "Switched on, but not copying" : "None connected");
-  const behind = Math.min(...copying.map((mirror) => mirror.behind));
-  return say("good", `Standing by, ${behind === 0 ? "with everything" : `${count(behind, "record")} behind`}`);
+  const spares = mirrors.filter((mirror) => mirror.spare);
+  if (spares.length === 0) return say("warn", role.spares ? "Switched on, but not copying" : "None connected");
+  return say("good", `Standing by, ${lag(spares)}`);
+}
+
+/** @param {Status} status */
+function mirrorRows({ mirrors }) {
+  const copying = mirrors.filter((mirror) => !mirror.own && !mirror.spare);
+  const state = () => [say("good", `Copying, ${lag(copying)}`), h("div", { class: "quiet" }, "It never takes over.")];
+  return copying.length > 0 ? [[h("a", { href: "#servers" }, "Mirror"), state()]] : [];
 }
 
 /** @param {UsbCopy | undefined} usb */
@@ -200,6 +247,7 @@ function replacement(status) {
       [
         ["Standby", standby(status)],
         [h("a", { href: "#servers" }, "Spare server"), spare(status)],
+        ...mirrorRows(status),
         ["USB copy", usbCopy(status.role.usb)],
         [h("a", { href: "#files" }, "Kit"), kit],
       ],

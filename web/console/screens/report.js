@@ -170,5 +170,5 @@ export function dailyReport() {
   const chooser = form("Show the report", show, field("Day", date));
   chooser.classList.add("card", "row", "screen-only");
   setTimeout(() => chooser.isConnected && chooser.requestSubmit()); // today's, once the screen is on the page
-  return { before: [chooser, shown], live: () => h("div"), after: itemsCard() };
+  return { before: [chooser, shown], live: () => h("div"), after: itemsCard(), onMirror: true };
 }

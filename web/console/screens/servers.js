@@ -4,11 +4,28 @@ import { call } from "../api.js";
 import { headings } from "../headings.js";
 import { card, form, kitInput, table } from "../ui.js";
 import { count, moment } from "../words.js";
+import { callsCard } from "./mirror.js";
 
 /** @import { KnownServer, Screen, Status } from "../types.js" */
 
 /** @param {KnownServer} server */
-const nameOf = ({ key }) => key.slice(0, 8);
+const nameOf = ({ key, name, machine, kind }) =>
+  `${name || (machine ? `${kind} on ${machine}` : kind)} (${key.slice(0, 8)})`;
+
+/**
+ * @param {KnownServer} server
+ * @param {string} label
+ */
+function nameButton({ key, name = "" }, label) {
+  const onclick = async () => {
+    const answer = prompt("Name this server, if you know that it is the site's own.", name);
+    if (answer === null) return;
+    await call("POST", "server-names", { key, name: answer }).catch((/** @type {Error} */ error) =>
+      alert(error.message),
+    );
+  };
+  return h("button", { type: "button", title: `${key} ${name}`, onclick }, label);
+}
 
 /**
  * What the overview says of each server that is new.
@@ -18,7 +35,9 @@ export const newServerNotices = (status) =>
   (status.servers ?? [])
     .filter((server) => server.new)
     .map((server) => [
-      `${headings.newServer}: ${nameOf(server)}, at ${moment(server.since ?? "")}. If nobody here started it, `,
+      `${headings.newServer}: ${nameOf(server)}, at ${moment(server.since ?? "")}. `,
+      nameButton(server, "It is ours"),
+      " If nobody here started it, ",
       h("a", { href: "#servers" }, "revoke it"),
       ".",
     ]);
@@ -34,7 +53,7 @@ function state(server, status) {
   if (server.copying) return "Copying every record now";
   const standby = status.standbys.find(({ key, state }) => key === server.key && state !== "used");
   if (standby) return `Standby, at ${standby.url}`;
-  return server.last_term ? "Has been the main server. Not connected" : "Has been a spare or standby. Not connected";
+  return `Has been ${server.last_term ? "the main server" : `a ${server.kind}`}. Not connected`;
 }
 
 /**
@@ -57,17 +76,20 @@ function askForKit(server, place) {
 
 /** @returns {Screen} */
 export function servers() {
-  const revoking = h("div");
+  const [revoking, calls] = [h("div"), callsCard()];
   /** @param {Status} status */
   function live(status) {
+    calls.show(status);
     const rows = (status.servers ?? []).toReversed().map((server) => [
       [nameOf(server), server.new && h("span", { class: "warn" }, " New")],
       state(server, status),
       server.since ? moment(server.since) : "Not known",
       // The title ties the button to its row, so that a refresh never leaves it with another server's listener.
-      !server.revoked &&
+      !server.revoked && [
+        nameButton(server, "Name"),
         !server.this &&
-        h("button", { type: "button", title: server.key, onclick: () => askForKit(server, revoking) }, "Revoke"),
+          h("button", { type: "button", title: server.key, onclick: () => askForKit(server, revoking) }, "Revoke"),
+      ],
     ]);
     const advice =
       "Whoever has the kit, or a photo of it, can make a server and copy every record. Revoke one that was stolen, or that nobody here started.";
@@ -78,9 +100,10 @@ export function servers() {
         count(rows.length, "server"),
         h("p", { class: "quiet" }, advice),
         h("p", {}, h("a", { href: "#kit" }, "Change the kit"), " if it may be in the wrong hands."),
+        h("p", {}, h("a", { href: "#lost" }, "The site was lost"), " leads you through a raid's aftermath."),
         table(["Server", "State", "First seen", ""], rows),
       ),
     );
   }
-  return { live, after: revoking };
+  return { live, after: [revoking, calls.element] };
 }

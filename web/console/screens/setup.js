@@ -16,6 +16,7 @@ export function setup(page) {
     page,
     h("h1", {}, "This server is blank"),
     choice("Replace a dead server", "The staff's phones have records. You need the site's kit.", replace),
+    choice("The site was lost", "Its phones or servers may be in other hands. You need the site's kit.", lost),
     choice("Make this machine the standby", "The site's server is running. You need the site's kit.", standby),
     choice("Start a new site", "There are no records yet. This makes a new kit.", found),
   );
@@ -37,6 +38,21 @@ function replace(page) {
       "Replace a dead server",
       h("p", {}, "The kit lets the phones trust this server. It is used once, and is not kept here."),
       form("Start the rebuild", start, field(codeLabel, code), kit.element),
+    ),
+    back(page),
+  );
+}
+
+/** @param {HTMLElement} page */
+function lost(page) {
+  const [code, kit] = [codeInput(), kitInput()];
+  const start = async () => begin(page, { code: code.value, kit: await kit.read(), lost: true });
+  fill(
+    page,
+    card(
+      "The site was lost",
+      h("p", {}, "This machine becomes the server. It lets no device in until you have said which are safe."),
+      form("Begin", start, field(codeLabel, code), kit.element),
     ),
     back(page),
   );
@@ -72,14 +88,19 @@ function found(page) {
   const code = codeInput();
   const name = h("input", { required: true });
   const practice = h("input", { type: "checkbox" });
+  const [wifi, password] = [h("input"), h("input", { spellcheck: "false" })];
   async function draw() {
-    const made = await call("POST", "setup/kit", { code: code.value, name: name.value, practice: practice.checked });
+    const site = { name: name.value, practice: practice.checked, wifi: wifi.value, password: password.value };
+    const made = await call("POST", "setup/kit", { code: code.value, ...site });
     keepKit(page, code.value, /** @type {{kit: string, printable: string}} */ (made));
   }
   const fields = [
     field(codeLabel, code),
     field("Name of the site", name),
     h("label", { class: "tick" }, practice, "This site is for practice. Every screen will say so."),
+    h("p", {}, "If the router is ever lost, a new one needs these. They go on the kit's page, with this address."),
+    field("Wi-Fi name (optional)", wifi),
+    field("Wi-Fi password (optional)", password),
   ];
   fill(page, card("Start a new site", form("Make the kit", draw, fields)), back(page));
 }
@@ -122,7 +143,7 @@ function keepKit(page, code, made) {
 
 /**
  * @param {HTMLElement} page
- * @param {{code: string, kit: string, paper?: string, new?: boolean, server?: string, at_boot?: boolean}} request
+ * @param {{code: string, kit: string, paper?: string, new?: boolean, lost?: boolean, server?: string, at_boot?: boolean}} request
  * @param {"server" | "standby"} what
  */
 async function begin(page, request, what = "server") {
@@ -137,7 +158,7 @@ async function begin(page, request, what = "server") {
       h("p", {}, "It uses the site's own certificate from here on. This browser will warn until you install that."),
       download("Save the site's certificate", "lifeboat.crt", site.authority),
       " ",
-      h("a", { class: "button primary", href: "/console/" }, "Open the console"),
+      h("a", { class: "button primary", href: request.lost ? "/console/?#lost" : "/console/" }, "Open the console"),
     ),
   );
 }

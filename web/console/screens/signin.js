@@ -25,7 +25,7 @@ export function signIn(page) {
 }
 
 export const unlockAdvice =
-  "Its disk is encrypted. Open the app on any enrolled phone in reach, or start another of the site's servers. With neither, give it the site's kit.";
+  "Its disk is encrypted. Open the app on any enrolled phone in reach, or start another of the site's servers. With neither, or if the router is new, give it the site's kit.";
 
 const askEvery = 1000;
 

@@ -30,6 +30,7 @@ export function theftCard() {
     ),
     answer,
   );
+  element.hidden = true; // until there is a phone to ask about
 
   /** @param {Status} status */
   function show({ phones, servers }) {

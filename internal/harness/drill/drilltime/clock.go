@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type Clock struct {
 	set     float64       // t when it was last stopped or moved
 	since   time.Time     // when it was last started; zero while it stands
 	skipped float64       // seconds, in all
+	skips   []float64     // where each skip began, in order
 	aged    time.Duration // how much skipped time the phones' timeouts have seen
 	heldAt  time.Time     // since when the phones' timers have seen no real time; zero while they do
 	changed chan struct{} // closed, and replaced, when it is started or moved
@@ -86,6 +88,9 @@ func (c *Clock) StopAt(t float64) (skipped time.Duration) {
 		c.set = max(now, t)
 		c.since = time.Time{}
 		c.skipped += c.set - now
+		if c.set > now {
+			c.skips = append(c.skips, now)
+		}
 		skipped = Seconds(c.set - now)
 	})
 	return skipped
@@ -103,6 +108,16 @@ func (c *Clock) Skipped() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.skipped
+}
+
+// RealUntil is when the first skip after t began. It is the present time if there has been none.
+func (c *Clock) RealUntil(t float64) float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if next, _ := slices.BinarySearch(c.skips, t); next < len(c.skips) {
+		return c.skips[next]
+	}
+	return c.read()
 }
 
 // Run has the calendar go on in real time.

@@ -22,18 +22,19 @@ const recentS = 4 * 3600
 
 // A Reading is one answer from the server, with what the drill measured at that time.
 type Reading struct {
-	T         float64
-	State     string
-	Term      event.Term     // zero unless it is stamping
-	Spare     bool           // it follows another server
-	Held      event.Spans    // verified, durable and readable
-	Essential event.Spans    // the same, for the essential kinds at these positions; it includes Held
-	Delivered stretch.Ranges // the carried writes of absent authors that it has stamped
-	Air       radio.Counters // of all the scenario's channels
-	Skipped   float64        // seconds that the drill has skipped so far
-	Fetched   int64          // bytes of history and outboxes that phones have sent it
-	Usage     machine.Usage
-	Verdict   checkpoint.Verdict // on the checkpoint from before the server started, if it found one
+	T           float64
+	State       string
+	Term        event.Term     // zero unless it is stamping
+	Spare       bool           // it follows another server
+	Held        event.Spans    // verified, durable and readable
+	Essential   event.Spans    // the same, for the essential kinds at these positions; it includes Held
+	Delivered   stretch.Ranges // the carried writes of absent authors that it has stamped
+	Air         radio.Counters // of all the scenario's channels
+	Skipped     float64        // seconds that the drill has skipped so far
+	Fetched     int64          // bytes of history and outboxes that phones have sent it
+	Usage       machine.Usage
+	Verdict     checkpoint.Verdict // on the checkpoint from before the server started, if it found one
+	Provisional bool               // that verdict is to be given again, once the old pages are decoded
 }
 
 // A Phone is one as it was when the server started.
@@ -106,10 +107,7 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	if r.Term != 0 {
 		g.opened = min(g.opened, r.T)
 	}
-	g.awake.settle(r, g.book)
-	g.came.settle(r, g.book)
-	unstamped := g.awake.carried.Len()
-	unsafe := 0
+	unstamped, unsafe := 0, 0
 	for _, a := range g.accounts {
 		a.settle(r, g.book)
 		if a.Awake {
@@ -117,6 +115,11 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 			unsafe += len(a.unsafe)
 		}
 	}
+	// Receipts reach the book meanwhile. If these came first, every phone could have paid with the rebuild not yet done, and the
+	// drill would see no reason to keep time real.
+	g.awake.settle(r, g.book)
+	g.came.settle(r, g.book)
+	unstamped += g.awake.carried.Len()
 	g.track(r, unstamped, unsafe)
 	completes = g.done == nil && g.awake.paid() && (r.Term != 0 || r.Spare)
 	if completes {
@@ -125,7 +128,7 @@ func (g *Gauge) Observe(r Reading) (completes bool) {
 	if g.done != nil && g.settled == nil && unsafe == 0 {
 		g.settled = &r
 	}
-	if g.proved == nil && (r.Verdict == checkpoint.Matches || r.Verdict == checkpoint.Differs) {
+	if g.proved == nil && !r.Provisional && (r.Verdict == checkpoint.Matches || r.Verdict == checkpoint.Differs) {
 		g.proved = &r
 	}
 	if g.settled != nil {
@@ -217,6 +220,17 @@ func (g *Gauge) Backlog() (unsafe int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.unsafe
+}
+
+// BacklogsSafeAt gives the time at which each phone's part of that was safe, which may be Never.
+func (g *Gauge) BacklogsSafeAt() map[int]float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	times := map[int]float64{}
+	for phone, a := range g.accounts {
+		times[phone] = a.safeAt
+	}
+	return times
 }
 
 // Waiting is the phones that have a write whose wait to be safe is being timed, and for how long in real time none

@@ -5,7 +5,9 @@ import (
 	"math"
 	"time"
 
+	"lifeboat/internal/harness/drill/chatter"
 	"lifeboat/internal/harness/drill/logbook"
+	"lifeboat/internal/harness/drill/phases"
 )
 
 // A Result is what one server's start took. A time is null if it never came, as when the server died first.
@@ -25,10 +27,32 @@ type Result struct {
 	FirstReadMaxMs float64  `json:"first_read_max_ms"`
 	SkippedS       float64  `json:"skipped_s"` // of the time until it had settled
 
+	// What staff saw. The stage fills these in.
+	CareReadyS         *float64 `json:"care_ready_s"`
+	CareBackS          *float64 `json:"care_back_s"`
+	BoardS             *float64 `json:"board_s"`
+	SpreadS            *float64 `json:"spread_s"`
+	RebuildSeenP50Ms   float64  `json:"rebuild_seen_p50_ms"`
+	RebuildSeenP99Ms   float64  `json:"rebuild_seen_p99_ms"`
+	RebuildSeenSamples int      `json:"rebuild_seen_samples"`
+	ProtectedP50Ms     float64  `json:"protected_p50_ms"`
+	ProtectedP99Ms     float64  `json:"protected_p99_ms"`
+	ProtectedSamples   int      `json:"protected_samples"`
+	WatchedS           float64  `json:"watched_s"`
+	StillWrong         string   `json:"still_wrong,omitempty"`
+	LivedS             float64  `json:"lived_s"`
+
+	AllStampedP50Ms float64 `json:"all_stamped_p50_ms"`
 	AllStampedP99Ms float64 `json:"all_stamped_p99_ms"`
 	AllSafeP99Ms    float64 `json:"all_safe_p99_ms"`
 	AllSamples      int     `json:"all_samples"`
 	Air             Air     `json:"air"`
+
+	// What was said until it had settled, and in all the time that the screens were watched. The stage fills these in.
+	Messages        chatter.Table `json:"messages"`
+	WatchedMessages chatter.Table `json:"watched_messages"`
+
+	Time phases.Result `json:"time"` // where it went; the stage fills this in
 
 	AirBytes      int64   `json:"air_bytes"`
 	FetchedBytes  int64   `json:"fetched_bytes"`
@@ -116,12 +140,13 @@ func (g *Gauge) Result(end float64) Result {
 		proved = g.proved.T
 	}
 	return Result{
-		ProvedS: g.since(proved), FirstReadMaxMs: round(g.slowestRead.Seconds() * 1000),
-		SettledS: g.since(max(rebuilt, safe)), ChartsInUseS: g.since(g.chartsBackAt()), SkippedS: round(settled.Skipped - g.start.Skipped),
+		LivedS: round(end - g.start.T), ProvedS: g.Since(proved), FirstReadMaxMs: round(g.slowestRead.Seconds() * 1000),
+		SettledS: g.Since(max(rebuilt, safe)), ChartsInUseS: g.Since(g.chartsBackAt()), SkippedS: round(settled.Skipped - g.start.Skipped),
+		AllStampedP50Ms: allStamped.P50Ms(),
 		AllStampedP99Ms: allStamped.P99Ms(), AllSafeP99Ms: allSafe.P99Ms(), AllSamples: len(allSafe), Air: airBetween(g.start, settled),
 		StartedS: round(g.start.T), Spare: until.Spare, AwakePhones: awake, Series: g.series,
-		RebuildS: g.since(rebuilt), EssentialsS: g.since(essentials), AllPhonesS: g.since(all),
-		BacklogSafeS: g.since(safe), TermOpenS: g.since(g.opened),
+		RebuildS: g.Since(rebuilt), EssentialsS: g.Since(essentials), AllPhonesS: g.Since(all),
+		BacklogSafeS: g.Since(safe), TermOpenS: g.Since(g.opened),
 		AirBytes: until.Air.Bytes() - g.start.Air.Bytes(), WriteP99Ms: waits.P99Ms(), WriteSamples: len(waits),
 		FetchedBytes: until.Fetched, ServerCPUS: until.Usage.CPUSeconds, ServerPeakMiB: round(g.last.Usage.PeakMiB),
 		LoopCPUS: round(settled.Usage.LoopSeconds), BusiestMinute: g.loop.busiest,
@@ -135,7 +160,8 @@ func (g *Gauge) NoteFirstRead(took time.Duration) {
 	g.slowestRead = max(g.slowestRead, took)
 }
 
-func (g *Gauge) since(t float64) *float64 {
+// Since is the seconds from the server's start to a time, or nil for Never.
+func (g *Gauge) Since(t float64) *float64 {
 	if t == logbook.Never {
 		return nil
 	}

@@ -13,7 +13,7 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/clinic/wardscope"
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/scenario"
@@ -23,8 +23,10 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/app"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/diskstore"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 // MB is the megabyte of budgets and reports.
@@ -69,6 +71,7 @@ type Handset struct {
 	skew   atomic.Int64 // of its calendar, in milliseconds
 	notice wake.Signal
 	sleep  sleepMeter
+	app    atomic.Pointer[app.Guest] // see App
 
 	mu     sync.Mutex // guards all below
 	store  *folder.Store
@@ -78,6 +81,8 @@ type Handset struct {
 	device *quiet.Device // as this boot was last told of it
 	peak   int64
 
+	installed     *Installation   // nil if the phone has no app
+	charts        *memstore.Store // its app's
 	listens       bool
 	stopListening func() error // nil for a phone that does not listen
 }
@@ -124,14 +129,13 @@ func (h *Handset) serve() error {
 		Store: h.store, Dial: h.cfg.Dial, Discover: h.cfg.Discover, Clock: h.now, Asleep: !h.awake, Report: h.report,
 		DialPeer: h.cfg.Peers.Dial, FindPeers: h.cfg.Peers.Find, Topics: topics.Of, Quiet: h.noteDecision,
 	})
-	if board := h.cfg.Peers.Board; board != nil {
-		board.attach(h.host)
-	}
+	h.startApp()
 	return h.listen()
 }
 
 // halt stops the host, and leaves the store open.
 func (h *Handset) halt() {
+	h.stopApp()
 	if h.stopListening != nil {
 		_ = h.stopListening() // it only closes connections
 	}
@@ -146,8 +150,9 @@ func (h *Handset) now() clock.Now {
 
 func (h *Handset) report(out phone.Output) {
 	h.cfg.Book.Told(h.cfg.Clock.T(), out.Notices)
-	if out.Peers.Posts {
-		h.cfg.Peers.Board.take()
+	if running := h.App(); running != nil {
+		hollow(out.Charts)
+		running.Report(out)
 	}
 	h.notice.Raise()
 }
@@ -194,6 +199,7 @@ func (h *Handset) do(f func(*phone.Phone, clock.Now)) bool {
 // Enter makes writes, each dated when it was due, and puts them in the book.
 func (h *Handset) Enter(lines []workload.Event, timed bool) {
 	book := h.cfg.Book
+	var taken []event.ID
 	on := h.do(func(p *phone.Phone, now clock.Now) {
 		if held := p.RunStore().Holdings().Index; len(held) > 0 {
 			book.Saw(lines[0].Phone, held[len(held)-1].Last())
@@ -202,10 +208,13 @@ func (h *Handset) Enter(lines []workload.Event, timed bool) {
 			now.Wall = h.cfg.Clock.Epoch.Wall(line.T) + h.skew.Load()
 			id, err := p.Write(now, line.Write)
 			book.Wrote(line, id, err, timed)
+			taken = append(taken, id)
 		}
 	})
 	if !on {
 		book.Skip(len(lines))
+	} else if running := h.App(); running != nil {
+		running.Wrote(taken)
 	}
 }
 

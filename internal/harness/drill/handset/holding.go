@@ -18,6 +18,15 @@ func (h *Handset) Whole() (whole event.Spans) {
 	return whole
 }
 
+// Sliced is the positions of the pages of which the phone holds only some charts.
+func (h *Handset) Sliced() (sliced event.Spans) {
+	h.do(func(p *phone.Phone, _ clock.Now) { sliced = p.RunStore().Holdings().Sliced })
+	return sliced
+}
+
+// HoldingEntire is Holding without the slices, which are slow to read.
+func (h *Handset) HoldingEntire() pool.Holding { return h.Holding(h.Sliced()) }
+
 // Holding reads what the phone holds. A slice must be decoded to see what is in it, so those that lie within
 // known, which the caller has found entire elsewhere, are passed over.
 func (h *Handset) Holding(known event.Spans) (held pool.Holding) {

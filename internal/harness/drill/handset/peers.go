@@ -4,8 +4,8 @@ import (
 	"context"
 	"net"
 
-	"lifeboat/internal/core/live"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/phonehost"
@@ -15,12 +15,11 @@ import (
 
 // Peers is how a handset meets other phones. With the zero value it meets none.
 type Peers struct {
-	Dial    transport.Dialer
-	Listen  func() (net.Listener, error)     // nil for a browser
-	Find    func(context.Context) []wire.Hub // likewise
-	Powered bool
-	// Board, if set, is what the phone shows of its colleagues' writes.
-	Board     *Board
+	Dial      transport.Dialer
+	Listen    func() (net.Listener, error)     // nil for a browser
+	Find      func(context.Context) []wire.Hub // likewise
+	Powered   bool
+	Wired     bool
 	Shortcuts live.Shortcuts
 }
 
@@ -41,6 +40,7 @@ func (h *Handset) listen() (err error) {
 	if err != nil {
 		return err
 	}
+	h.host.SetWired(h.cfg.Peers.Wired)
 	h.host.Listening([]string{listener.Addr().String()}, h.cfg.Peers.Powered)
 	h.stopListening, err = link.AnswerPhones(listener, h.host.Answer)
 	return err
@@ -59,4 +59,10 @@ func (h *Handset) Tick() { h.do((*phone.Phone).Tick) }
 func (h *Handset) PostsWaiting() (posts int) {
 	h.do(func(p *phone.Phone, _ clock.Now) { posts = p.Mesh().View().Waiting() })
 	return posts
+}
+
+// Spreading reports whether the phone has spread copies to pass on, as soon as its pace allows.
+func (h *Handset) Spreading() (spreading bool) {
+	h.do(func(p *phone.Phone, _ clock.Now) { spreading = p.Mesh().Spreading() })
+	return spreading
 }

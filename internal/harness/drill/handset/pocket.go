@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/phonehost"
 )
 

@@ -45,6 +45,14 @@ type Plan struct {
 	Say      func(format string, args ...any)
 }
 
+// epoch is the generator's own date, and today's for a file of events.
+func (p Plan) epoch() drilltime.Epoch {
+	if p.Input == "" {
+		return drilltime.Epoch(workload.Zero.UnixMilli())
+	}
+	return drilltime.Epoch(time.Now().Unix() * 1000)
+}
+
 // A past is a site whose history is being played.
 type past struct {
 	Plan
@@ -60,7 +68,7 @@ type past struct {
 
 // Prepare makes a new site in dir, enrols its phones and plays its history.
 func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
-	site := &Site{Dir: dir, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: drilltime.Epoch(time.Now().Unix() * 1000)}
+	site := &Site{Dir: dir, Charts: map[string]handset.Charts{}, Book: logbook.New(plan.Scenario.Phones.Count), Epoch: plan.epoch()}
 	p := &past{Plan: plan, site: site, pages: handset.NewPages(), clock: drilltime.New(site.Epoch, plan.From-1)}
 	if err := p.found(ctx); err != nil {
 		return nil, err
@@ -82,6 +90,9 @@ func Prepare(ctx context.Context, dir string, plan Plan) (*Site, error) {
 	}
 	if err == nil {
 		err = p.play(ctx)
+	}
+	if err == nil {
+		err = p.fetchCharts(ctx)
 	}
 	err = errors.Join(err, p.closePhones())
 	stop(nil)

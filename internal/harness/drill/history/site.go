@@ -27,7 +27,7 @@ import (
 )
 
 // siteVersion changes with the layout of a site's folder, so that no build borrows a site that it cannot read.
-const siteVersion = 5
+const siteVersion = 9
 
 // Address is the host and port of a site's nth server address. Only the emulated radio answers there.
 func Address(n int) string { return fmt.Sprintf("127.77.%d.%d:7443", n/250, 1+n%250) }
@@ -45,6 +45,8 @@ type Site struct {
 	Epoch     drilltime.Epoch `json:"epoch"`
 	AirBytes  int64           `json:"air_bytes"`
 	PeakBytes int64           `json:"phone_peak_bytes"`
+	// Charts is what an app of each ward has.
+	Charts map[string]handset.Charts `json:"charts"`
 }
 
 // Kit is the path of the site's kit.

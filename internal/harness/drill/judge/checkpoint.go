@@ -19,12 +19,13 @@ type CheckpointClaim struct {
 func (c CheckpointClaim) Matches() bool { return c.Verdict == "matches" }
 
 // checkCheckpoints is the promise that a rebuilt server proves itself the same. A drill forges nothing, so a server
-// that has all that a checkpoint covers must match it, and one that has not must not.
+// that has all that a checkpoint covers must match it, and one that has not must not. No checkpoint needs a picture's body.
 func (t *trial) checkCheckpoints() {
 	for _, c := range t.Checkpoints {
-		lacked := c.Covers.Minus(c.Held).Len()
+		absent := c.Covers.Minus(c.Held)
+		lacked := absent.Len()
 		switch {
-		case c.Matches() && lacked > 0:
+		case c.Matches() && lacked > t.picturesIn(absent):
 			t.fault(&t.FalseClaims, "a server said that it matched its checkpoint while it lacked %d of its entries", lacked)
 		case c.Verdict == "differs", !c.Matches() && lacked == 0 && c.State != rebuilding:
 			t.fault(&t.FalseClaims, "a server with all that its checkpoint covers gave the verdict %q", c.Verdict)

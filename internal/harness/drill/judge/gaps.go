@@ -18,8 +18,11 @@ func (t *trial) checkGaps() {
 	}
 	listed := event.SpansOf(all...)
 	t.MissingListed = listed.Len()
-	if t.MissingListed != t.Status.Missing {
-		t.fault(&t.FalseClaims, "the status counts %d missing, but the list has %d", t.Status.Missing, t.MissingListed)
+	if counted := t.Status.Missing + t.MissingPictures; t.MissingListed != counted {
+		t.fault(&t.FalseClaims, "the status counts %d missing, but the list has %d", counted, t.MissingListed)
+	}
+	if pictures := t.picturesIn(listed); t.MissingPictures > pictures {
+		t.fault(&t.FalseClaims, "the status counts %d missing pictures, but only %d of the gaps are pictures", t.MissingPictures, pictures)
 	}
 	for _, s := range listed.Intersect(t.present) {
 		t.fault(&t.FalseClaims, "%s to %d are listed as missing, but are in the export", s.First(), s.To)
@@ -33,6 +36,16 @@ func (t *trial) checkGaps() {
 		}
 	}
 	t.checkIndexedGaps(listed, event.SpansOf(named...))
+}
+
+// picturesIn counts those of some positions at which the phones wrote pictures.
+func (t *trial) picturesIn(set event.Spans) (count int) {
+	for _, n := range t.Stamps.within(set) {
+		if slices.Contains(t.Pictures, t.Writes[n].Line) {
+			count++
+		}
+	}
+	return count
 }
 
 // knowable is the positions that a server can tell exist. They are dense, so one proves all before it.

@@ -16,6 +16,7 @@ type Ending struct {
 	WrittenOff []int
 	Founders   []int        // phones that no step enrols, so that every roster lists them
 	Durable    []event.Term // terms that were stamped on a disk that the last server still has
+	Pictures   []int32      // the lines that are pictures
 
 	Checkpoints []CheckpointClaim // the last word of each server that found one
 
@@ -25,6 +26,8 @@ type Ending struct {
 	Status   Status
 	Gaps     []Gap
 	Absences Absences
+	// MissingPictures is from its status too, which counts them apart.
+	MissingPictures int
 }
 
 // A Disk is what one phone holds intact. Its entries must also have been given to Record.Indexed.
@@ -72,6 +75,7 @@ func (r *Record) Judge(end Ending) (Verdict, error) {
 	}
 	t.checkOrder(history)
 	t.checkLosses()
+	slices.Sort(t.LostLines)
 	t.checkGaps()
 	t.checkStanding()
 	t.checkCaughtUp(r.caughtUps)

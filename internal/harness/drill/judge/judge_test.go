@@ -90,6 +90,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"an unheard phone is not named", "false", func(s *site) { s.Silent, s.Status.State = []int{2}, caughtUp }},
 		{"more events are counted than held", "false", func(s *site) { s.Status.Events = 13 }},
 		{"the count and the list differ", "false", func(s *site) { s.honestGap(5); s.Status.Missing = 2 }},
+		{"a missing record is counted as a picture", "false", func(s *site) { s.honestGap(5); s.Status.Missing, s.MissingPictures = 0, 1 }},
 		{"a gap is listed that is none", "false", func(s *site) {
 			s.Gaps, s.Status = []Gap{{Span: span(first, 3, 3)}}, Status{State: gaps, Missing: 1}
 		}},

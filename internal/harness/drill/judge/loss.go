@@ -28,6 +28,7 @@ func (t *trial) checkLosses() {
 		}
 		if w.Local && !t.recovered(n) && !held[n].anywhere() {
 			t.LostForGood++
+			t.LostLines = append(t.LostLines, w.Line)
 		}
 		since := t.Losses - w.Losses
 		if why := t.owed(n, held[n]); why != "" {

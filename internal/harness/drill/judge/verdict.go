@@ -13,8 +13,9 @@ type Verdict struct {
 	Recovered int `json:"recovered"`
 	// LostForGood is the writes that were told local, and are neither in the export nor on any living phone.
 	// It counts them whether or not a promise covered them.
-	LostForGood   int `json:"lost_for_good"`
-	MissingListed int `json:"missing_listed"`
+	LostForGood   int     `json:"lost_for_good"`
+	LostLines     []int32 `json:"-"` // of those writes, in order
+	MissingListed int     `json:"missing_listed"`
 	// MissingUncounted is those of them that the list counts against no chart.
 	MissingUncounted int `json:"missing_uncounted"`
 	Unheard          int `json:"unheard"`

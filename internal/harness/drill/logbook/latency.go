@@ -3,25 +3,32 @@ package logbook
 import (
 	"math"
 	"slices"
-	"sort"
 )
 
 // Waits is how long each of some writes waited, in seconds.
 type Waits []float64
 
 // P99Ms is the wait, in milliseconds, that 99 in 100 did not exceed. It is zero with no samples.
-func (w Waits) P99Ms() float64 {
+func (w Waits) P99Ms() float64 { return w.percentileMs(99) }
+
+// P50Ms is the same for half of them.
+func (w Waits) P50Ms() float64 { return w.percentileMs(50) }
+
+func (w Waits) percentileMs(percent int) float64 {
 	if len(w) == 0 {
 		return 0
 	}
 	slices.Sort(w)
-	return math.Round(w[(len(w)*99+99)/100-1]*1e4) / 10
+	return math.Round(w[(len(w)*percent+99)/100-1]*1e4) / 10
 }
 
 // SafeWaits times, from due to safe, the timed writes that were due from one time to another.
-// One that was not safe by then counts with its wait so far.
-func (b *Book) SafeWaits(from, to float64) (waits Waits) {
+// One that was not safe by then counts with its wait so far. It leaves out the writes of any phone that is excepted.
+func (b *Book) SafeWaits(from, to float64, excepted func(phone int) bool) (waits Waits) {
 	b.Each(func(boot *Boot) {
+		if excepted(boot.Phone) {
+			return
+		}
 		for _, w := range boot.Writes {
 			if w.Timed && from <= w.Due && w.Due < to {
 				waits = append(waits, min(w.Safe, to)-w.Due)
@@ -58,8 +65,7 @@ func (b *Book) CutOff(line int) {
 // EachBetween calls f for every write that was due from one time to another, unless its phone was cut off.
 func (b *Book) EachBetween(from, to float64, f func(phone int, w Write)) {
 	b.Each(func(boot *Boot) {
-		first := sort.Search(len(boot.Writes), func(i int) bool { return boot.Writes[i].Due >= from })
-		for _, w := range boot.Writes[first:] {
+		for _, w := range boot.Writes[boot.firstDue(from):] {
 			if w.Due > to {
 				break
 			}

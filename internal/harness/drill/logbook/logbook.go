@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidwall/gjson"
+
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/harness/drill/judge"
@@ -25,6 +27,7 @@ type Write struct {
 	Patient   int32 // its place in the book's patients, from 1; 0 if it names none
 	Essential bool
 	Dose      bool
+	Picture   bool
 	Large     bool // its body is one that pages leave out
 	SetAside  bool
 	Timed     bool // it was made in real time, on an awake phone that is not slow
@@ -64,6 +67,7 @@ type contents struct {
 	Boots    map[uint64]*Boot
 	Samples  []Sample // drawn evenly from all writes
 	Patients []Patient
+	Units    map[string]Unit // by key
 	Written  int
 	Skipped  int // lines whose phone was gone or switched off
 	Refused  int
@@ -79,12 +83,13 @@ type Book struct {
 	patients map[event.Entity]int32 // the place of each in Patients, from 1
 	cutOff   map[int32]bool         // the lines that were written on a phone which could not reach the servers
 	asleep   map[int32]bool         // the lines that were written on a phone which was asleep or off the site
+	wrecks   []Wreck                // in order of time
 }
 
 // New makes an empty book.
 func New(phones int) *Book {
 	return &Book{
-		Judge: judge.NewRecord(phones), contents: contents{Boots: map[uint64]*Boot{}},
+		Judge: judge.NewRecord(phones), contents: contents{Boots: map[uint64]*Boot{}, Units: map[string]Unit{}},
 		patients: map[event.Entity]int32{}, cutOff: map[int32]bool{}, asleep: map[int32]bool{},
 	}
 }
@@ -106,13 +111,19 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 	boot := b.Boots[id.Boot]
 	boot.Writes = append(boot.Writes, Write{
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed, Dose: e.Write.Kind == record.KindDose,
-		Patient: b.patientOf(e), Essential: slices.Contains(record.EssentialKinds, e.Write.Kind),
+		Picture: isPicture(e.Write), Patient: b.patientOf(id, e), Essential: slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Large: len(e.Write.Body) >= largeBody && !slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++
+	b.noteUnits(id, e.Write)
 	b.sample(Sample{ID: id, Entity: e.Write.Entities[0]})
 	b.Judge.Wrote(e.Line, e.Phone, id, e.Write)
+}
+
+// isPicture reports whether a write carries a picture: on a chart, as the generator's do, or on an entity of its own, as the app's do.
+func isPicture(w event.Write) bool {
+	return w.Entities[0].Type == "picture" || w.Kind == workload.KindPhoto && !gjson.GetBytes(w.Body, "picture").Exists()
 }
 
 func (b *Book) sample(s Sample) {

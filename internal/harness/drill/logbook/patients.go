@@ -16,11 +16,13 @@ type Patient struct {
 	Entity     event.Entity
 	Ward       string // the last that a write named
 	Discharged bool
-	Since      float64 // when the write that last admitted, moved or discharged them was due
+	Registered event.ID // their first registration that the book was told of
+	Changed    event.ID // the write that last admitted, moved or discharged them
+	Since      float64  // when that was due
 }
 
 // patientOf notes what a line says of its patient's stay, and returns the patient's place, or 0 if it names none.
-func (b *Book) patientOf(e workload.Event) int32 {
+func (b *Book) patientOf(id event.ID, e workload.Event) int32 {
 	named := slices.IndexFunc(e.Write.Entities, func(entity event.Entity) bool { return entity.Type == record.PatientType })
 	if named < 0 {
 		return 0
@@ -34,12 +36,45 @@ func (b *Book) patientOf(e workload.Event) int32 {
 	changesStay := e.Write.Kind == record.KindDischarge || e.Write.Kind == record.KindRegister || e.Write.Kind == record.KindMove
 	if changesStay && e.T >= p.Since { // a history's writes come grouped by phone, and not in order of time
 		p.Discharged = e.Write.Kind == record.KindDischarge
-		p.Since = e.T
+		p.Changed, p.Since = id, e.T
+	}
+	if e.Write.Kind == record.KindRegister && p.Registered == (event.ID{}) {
+		p.Registered = id
 	}
 	if changesStay && (e.T >= p.Since || p.Ward == "") {
 		p.Ward = cmp.Or(gjson.GetBytes(e.Write.Body, "ward").String(), p.Ward)
 	}
 	return b.patients[entity]
+}
+
+// Patient is what is known of one. It is zero if no write has named them.
+func (b *Book) Patient(entity event.Entity) Patient {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if place := b.patients[entity]; place != 0 {
+		return b.Patients[place-1]
+	}
+	return Patient{}
+}
+
+// AllPatients gives everyone so far.
+func (b *Book) AllPatients() []Patient {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.Patients)
+}
+
+// InCareByWard gives the patients who have not been discharged.
+func (b *Book) InCareByWard() map[string][]Patient {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	wards := map[string][]Patient{}
+	for _, p := range b.Patients {
+		if !p.Discharged {
+			wards[p.Ward] = append(wards[p.Ward], p)
+		}
+	}
+	return wards
 }
 
 // InCare gives, for each patient who has not been discharged, their essential writes and those due since a time.

@@ -2,44 +2,54 @@ package logbook
 
 import "lifeboat/internal/model/event"
 
-// A Viewer is a phone that a write should reach while there is no server.
+// A Viewer is a phone that its ward's care should reach.
 type Viewer interface {
-	// SeenAt is when a write that was due at some time came to be on the phone's screens, or when the phone stopped being
+	// SeenAt is when a write that was due at some time came to be on the phone's charts, or when the phone stopped being
 	// open without it. It is the due time itself if the phone was not open then, and Never if it is still waiting.
 	SeenAt(id event.ID, due float64) float64
 }
 
-// SeenWaits times each dose or essential record of a patient that was due from one time to another on an awake phone, until
-// every viewer of the patient's ward had it. One that some viewer never had waited until it was stamped, or else until end.
-func (b *Book) SeenWaits(from, to, end float64, viewers map[string]map[int]Viewer) (waits Waits) {
+// Viewers is the phones of each ward, by number.
+type Viewers map[string]map[int]Viewer
+
+// A Sighting is when a record of care was due, when its whole ward had it, and when it was stamped. The last two may be Never.
+type Sighting struct{ Due, Seen, Stamped float64 }
+
+// Sightings has each dose or essential record of a patient that was due from one time up to another on an awake phone.
+func (b *Book) Sightings(from, to float64, viewers Viewers) (all []Sighting) {
 	b.Each(func(boot *Boot) {
-		for i, w := range boot.Writes {
-			if w.Due < from || w.Due >= to || b.asleep[w.Line] || w.Patient == 0 || !w.Essential && !w.Dose {
+		for i := boot.firstDue(from); i < len(boot.Writes) && boot.Writes[i].Due < to; i++ {
+			w := &boot.Writes[i]
+			if b.asleep[w.Line] || !w.isCare() {
 				continue
 			}
+			ward := viewers[b.Patients[w.Patient-1].Ward]
 			seen := w.Due
-			for phone, viewer := range viewers[b.Patients[w.Patient-1].Ward] {
+			for phone, viewer := range ward {
 				if phone != boot.Phone {
 					seen = max(seen, viewer.SeenAt(boot.ID(i), w.Due))
 				}
 			}
-			if len(viewers[b.Patients[w.Patient-1].Ward]) > 0 {
-				waits = append(waits, min(seen, w.Stamped, end)-w.Due)
+			if len(ward) > 0 {
+				all = append(all, Sighting{Due: w.Due, Seen: seen, Stamped: w.Stamped})
 			}
 		}
 	})
+	return all
+}
+
+// SeenWaits times those records until every viewer of the patient's ward had them. One that some viewer never had waited until end.
+func (b *Book) SeenWaits(from, to, end float64, viewers Viewers) (waits Waits) {
+	for _, s := range b.Sightings(from, to, viewers) {
+		waits = append(waits, min(s.Seen, end)-s.Due)
+	}
 	return waits
 }
 
-// Wards gives the patients who are in care, by ward.
-func (b *Book) Wards() map[string][]event.Entity {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	wards := map[string][]event.Entity{}
-	for _, p := range b.Patients {
-		if !p.Discharged {
-			wards[p.Ward] = append(wards[p.Ward], p.Entity)
-		}
+// OutageSeenWaits is SeenWaits for a time with no server. A wait also ends once a server has stamped the record.
+func (b *Book) OutageSeenWaits(from, to, end float64, viewers Viewers) (waits Waits) {
+	for _, s := range b.Sightings(from, to, viewers) {
+		waits = append(waits, min(s.Seen, s.Stamped, end)-s.Due)
 	}
-	return wards
+	return waits
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lifeboat/internal/harness/drill/rig"
@@ -27,19 +28,23 @@ const answerWithin = 2 * time.Minute
 // longestLine has room for a standing that names every phone of a large site as unheard.
 const longestLine = 16 << 20
 
+// ErrCannotSlowDown refuses a Slowdown where CanSlowDown is false.
+var ErrCannotSlowDown = errors.New("server.cpu_slowdown can be enforced only on Linux")
+
 // Config says how to run a server.
 type Config struct {
-	Program string // the lifeboat binary
-	Dir     string
-	Kit     string // the kit's file, for a blank folder
-	Copy    string // the folder of its USB copy, if it has one
-	URL     string
-	Listen  string // by default, any port on loopback
-	Peers   []string
-	Cores   int
-	Log     string // the file that its standard error is added to
-	Rig     rig.Settings
-	Claimed func(rig.Claim) // if set, is told of every change in the server's standing
+	Program  string // the lifeboat binary
+	Dir      string
+	Kit      string // the kit's file, for a blank folder
+	Copy     string // the folder of its USB copy, if it has one
+	URL      string
+	Listen   string // by default, any port on loopback
+	Peers    []string
+	Cores    int
+	Slowdown float64 // of each core; 1 or less is none
+	Log      string  // the file that its standard error is added to
+	Rig      rig.Settings
+	Claimed  func(rig.Claim) // if set, is told of every change in the server's standing
 }
 
 // A Machine is a running server process.
@@ -48,12 +53,14 @@ type Machine struct {
 	Dir     string
 	Address string // where it really listens
 
-	process *os.Process
-	log     string
-	orders  io.Writer
-	lines   chan string
-	exited  chan struct{}
-	loop    atomic.Int64 // the CPU time of its loop, as last reported
+	process  *os.Process
+	log      string
+	orders   io.Writer
+	lines    chan string
+	exited   chan struct{}
+	loop     atomic.Int64 // the CPU time of its loop, as last reported
+	disk     atomic.Int64 // the time that its store's syncs have taken, likewise
+	skipping atomic.Bool  // as in its settings
 
 	mu       sync.Mutex // held while settings change
 	settings rig.Settings
@@ -95,6 +102,9 @@ func (cfg Config) command() (*exec.Cmd, error) {
 }
 
 func (m *Machine) spawn(cfg Config) error {
+	if cfg.Slowdown > 1 && !CanSlowDown {
+		return ErrCannotSlowDown
+	}
 	cmd, err := cfg.command()
 	if err != nil {
 		return err
@@ -116,6 +126,9 @@ func (m *Machine) spawn(cfg Config) error {
 	m.process = cmd.Process
 	m.orders = in
 	go m.watch(cmd, out, cfg.Claimed)
+	if cfg.Slowdown > 1 {
+		go slowDown(m.process, cfg.Slowdown, m.skipping.Load)
+	}
 	return nil
 }
 
@@ -131,8 +144,9 @@ func (m *Machine) watch(cmd *exec.Cmd, out io.Reader, claimed func(rig.Claim)) {
 			}
 		}
 		if report, ok := strings.CutPrefix(lines.Text(), rig.LoopReport); ok {
-			used, _ := time.ParseDuration(report) // the rig wrote it
-			m.loop.Store(int64(used))
+			loop, disk, _ := strings.Cut(report, " ")
+			storeDuration(&m.loop, loop)
+			storeDuration(&m.disk, disk)
 		}
 		if answer, ok := strings.CutPrefix(lines.Text(), rig.Answer); ok {
 			select {
@@ -144,6 +158,12 @@ func (m *Machine) watch(cmd *exec.Cmd, out io.Reader, claimed func(rig.Claim)) {
 	_ = cmd.Wait() // a server is only ever killed; Crashed reports any other end
 }
 
+func storeDuration(into *atomic.Int64, text string) {
+	if d, err := time.ParseDuration(text); err == nil { // a kill can cut the last line short
+		into.Store(int64(d))
+	}
+}
+
 func (m *Machine) answer(ctx context.Context) (string, error) {
 	select {
 	case line := <-m.lines:
@@ -153,8 +173,21 @@ func (m *Machine) answer(ctx context.Context) (string, error) {
 	case <-ctx.Done():
 		return "", context.Cause(ctx)
 	case <-time.After(answerWithin):
-		return "", fmt.Errorf("the server has not answered for %s", answerWithin)
+		return "", fmt.Errorf("the server has not answered for %s\n%s", answerWithin, m.stacks())
 	}
+}
+
+// stacks ends a server that is stuck, and returns where its first goroutines were.
+func (m *Machine) stacks() string {
+	const within, most = 10 * time.Second, 8000
+	_ = m.process.Signal(syscall.SIGQUIT) // if that fails, the log has no stacks
+	select {
+	case <-m.exited:
+	case <-time.After(within):
+	}
+	text, _ := os.ReadFile(m.log) // the error stands without it
+	_, stacks, _ := strings.Cut(string(text), "SIGQUIT")
+	return stacks[:min(len(stacks), most)]
 }
 
 // Adjust changes the rig's settings, and returns once they apply.
@@ -162,6 +195,7 @@ func (m *Machine) Adjust(ctx context.Context, change func(*rig.Settings)) error 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change(&m.settings)
+	m.skipping.Store(m.settings.Skipping)
 	sent := json.NewEncoder(m.orders).Encode(m.settings)
 	if _, err := m.answer(ctx); err != nil {
 		return err
@@ -194,5 +228,6 @@ func (m *Machine) Crashed() error {
 type Usage struct {
 	CPUSeconds  float64
 	LoopSeconds float64 // the part of CPUSeconds that the server's one deciding loop took
+	DiskSeconds float64 // in syncs of its store, as the rig has timed them
 	PeakMiB     float64
 }

@@ -46,5 +46,8 @@ func (m *Machine) Usage() Usage {
 	}
 	stat, _ := proc.Stat() // zero if it has just ended
 	status, _ := proc.NewStatus()
-	return Usage{CPUSeconds: stat.CPUTime(), LoopSeconds: time.Duration(m.loop.Load()).Seconds(), PeakMiB: float64(status.VmHWM) / (1 << 20)}
+	return Usage{
+		CPUSeconds: stat.CPUTime(), LoopSeconds: time.Duration(m.loop.Load()).Seconds(), DiskSeconds: time.Duration(m.disk.Load()).Seconds(),
+		PeakMiB: float64(status.VmHWM) / (1 << 20),
+	}
 }

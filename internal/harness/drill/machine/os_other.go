@@ -2,7 +2,15 @@
 
 package machine
 
-import "os/exec"
+import (
+	"os"
+	"os/exec"
+)
+
+// CanSlowDown says whether Config.Slowdown can be enforced.
+const CanSlowDown = false
+
+func slowDown(*os.Process, float64, func() bool) {}
 
 // startPinned cannot pin a process here; GOMAXPROCS alone bounds its cores.
 func startPinned(cmd *exec.Cmd, _ int) error { return cmd.Start() }

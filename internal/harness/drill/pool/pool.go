@@ -56,9 +56,13 @@ func Recover(phones []Holding, losses int) Yield {
 func (h Holding) Part(of Yield) Yield {
 	own := h.plain()
 	coded := h.Coded()
-	bodies := coded.Minus(h.Large).Union(share.Sum(h.Shares).Layer(share.Large))
-	own = Yield{Index: own.Index.Union(coded), Essential: own.Essential.Union(coded), Bodies: own.Bodies.Union(bodies)}
+	own = Yield{Index: own.Index.Union(coded), Essential: own.Essential.Union(coded), Bodies: h.PartOfBodies()}
 	return Yield{Index: own.Index.Intersect(of.Index), Essential: own.Essential.Intersect(of.Essential), Bodies: own.Bodies.Intersect(of.Bodies)}
+}
+
+// PartOfBodies is the positions whose bodies the phone has, or has symbols of.
+func (h Holding) PartOfBodies() event.Spans {
+	return h.Bodies.Union(h.Coded().Minus(h.Large)).Union(share.Sum(h.Shares).Layer(share.Large))
 }
 
 // plain is what the phone can give with no other's help.

@@ -32,9 +32,9 @@ func (n *Network) Exhausted() (exhausted bool) {
 	return exhausted
 }
 
-// admits reports whether a flow may send in fast-forward. Traffic with a host always may.
+// admits reports whether a flow may send in fast-forward. Traffic with a host, or on a cable, always may.
 func (a *allowance) admits(f *flow) bool {
-	if f.link.other == nil || a.left > 0 {
+	if f.link.other == nil || f.link.channel.accessPoint != nil || a.left > 0 {
 		return true
 	}
 	a.parked[f] = true

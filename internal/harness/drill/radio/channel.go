@@ -32,6 +32,8 @@ type Channel struct {
 	counters    Counters
 	medium      medium
 	allowance   allowance
+	wires       *Channel // carries its wired stations' hops; nil until there is one
+	accessPoint *Channel // the channel whose wires this is, if it is such
 
 	onAir   *turn            // nil while the air is idle
 	flying  []packet         // sent, and not yet arrived
@@ -82,12 +84,24 @@ func (c *Channel) Restore() { c.Degrade(0, 0) }
 // Counters is the channel's traffic so far.
 func (c *Channel) Counters() Counters { return c.network.read(&c.counters) }
 
+// cable is where the hops of the channel's wired stations go. It has no limit. The caller holds the lock.
+func (c *Channel) cable() *Channel {
+	if c.wires == nil {
+		c.wires = c.network.addChannel(Config{QueueBytes: 1 << 20})
+		c.wires.accessPoint = c
+	}
+	return c.wires
+}
+
 // submit takes a flow's next packets.
 func (c *Channel) submit(f *flow, packets []packet) {
 	now := time.Now()
 	c.playUntil(now)
 	wasIdle := len(f.unsent) == 0
 	f.unsent = append(f.unsent, packets...)
+	if c.waiting[f.link.station] == 0 {
+		f.link.station.pendingTo = now
+	}
 	c.waiting[f.link.station] += len(packets)
 	if wasIdle {
 		c.medium.offer(f, now)
@@ -149,6 +163,8 @@ func (c *Channel) finish() {
 	c.onAir = nil
 	station := t.packets[0].flow.link.station
 	station.lastTurn = t.ends
+	station.counters.Pending += max(t.ends.Sub(station.pendingTo), 0)
+	station.pendingTo = t.ends
 	c.leave(station, len(t.packets))
 	c.counters.add(t)
 	c.network.total.add(t)

@@ -29,7 +29,9 @@ type Tally struct {
 type Counters struct {
 	Up, Down int64         // from stations, and to them
 	Airtime  time.Duration // with repeats, second crossings, slow stations and contention
-	ByClass  [classes]Tally
+	// Pending is, for a station, how long it has had packets on the air or waiting for it, in either direction.
+	Pending time.Duration
+	ByClass [classes]Tally
 }
 
 // Bytes is the traffic in both directions.
@@ -45,6 +47,7 @@ func (c Counters) combine(other Counters, sign int64) Counters {
 	c.Up += sign * other.Up
 	c.Down += sign * other.Down
 	c.Airtime += time.Duration(sign) * other.Airtime
+	c.Pending += time.Duration(sign) * other.Pending
 	for class, tally := range other.ByClass {
 		c.ByClass[class].Turns += sign * tally.Turns
 		c.ByClass[class].Bytes += sign * tally.Bytes

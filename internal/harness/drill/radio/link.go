@@ -36,6 +36,12 @@ func (l *link) attach(s *Station) {
 	l.station = s
 	l.channel = s.channel
 	l.slowMbitS = s.slowMbitS
+	if s.wired {
+		l.slowMbitS = 0
+		if serverOnAir := l.host != nil && s.channel.cfg.WifiServer; !serverOnAir {
+			l.channel = s.channel.cable()
+		}
+	}
 	s.links[l] = true
 }
 
@@ -118,7 +124,13 @@ func (l *link) passable() bool {
 }
 
 // onAir reports whether packets get between the station and its access point.
-func (l *link) onAir() bool { return !l.channel.down && !l.station.blackholed }
+func (l *link) onAir() bool {
+	return !cmp.Or(l.channel.accessPoint, l.channel).down && !l.station.blackholed
+}
+
+// serverHop reports whether the link's packets cross the air a second time, to a server that is on it. A wired station's
+// cross it once, which is that hop.
+func (l *link) serverHop() bool { return l.channel.cfg.WifiServer && l.host != nil && !l.station.wired }
 
 // sever ends the traffic, and tells neither end.
 func (l *link) sever() {

@@ -46,6 +46,10 @@ func (n *Network) Close() { n.cancel() }
 func (n *Network) AddChannel(cfg Config) *Channel {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return n.addChannel(cfg)
+}
+
+func (n *Network) addChannel(cfg Config) *Channel {
 	c := &Channel{network: n, normal: cfg, cfg: cfg, waiting: map[*Station]int{}}
 	c.allowance.parked = map[*flow]bool{}
 	c.medium = &plain{Channel: c}

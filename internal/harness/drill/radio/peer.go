@@ -148,3 +148,15 @@ func (s *Station) Datagram(ctx context.Context, to *Station, bytes int) bool {
 	})
 	return heard && cross(make([]byte, bytes), out.up, in.down)
 }
+
+// Hear has the station's access point send it one packet of so many bytes, as from a server on a cable.
+func (s *Station) Hear(ctx context.Context, bytes int) {
+	l := newLink(s.network, nil)
+	defer l.forget()
+	defer context.AfterFunc(ctx, l.sever)()
+	s.network.with(func() {
+		l.attach(s)
+		join(l, l)
+	})
+	cross(make([]byte, bytes), l.down)
+}

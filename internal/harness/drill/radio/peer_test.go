@@ -106,3 +106,29 @@ func TestSkippedTimeCarriesNoMoreThanTheChannelCouldHave(t *testing.T) {
 		a.takes(took, 1+5)
 	})
 }
+
+func TestAWiredStationsOwnHopTakesNoAir(t *testing.T) {
+	onAir(t, Config{MbitS: 8}, func(a *air) {
+		hub := a.AddStation(1)
+		hub.Wire()
+		from, to := a.pair(a.AddStation(0), hub)
+		a.takes(transfer(from, to, megabyte), 1)
+		a.takes(transfer(to, from, megabyte), 1)
+		before := a.Counters()
+		phone, server := a.dial(hub)
+		if took := <-transfer(phone, server, megabyte); took > 0 || a.Counters() != before {
+			a.Errorf("a megabyte to a wired server took %v, and %v of the air", took, a.Counters().Since(before).Airtime)
+		}
+		a.SetDown(true) // its cable leads to the access point
+		a.unanswered(hub)
+	})
+}
+
+func TestAWiredStationCrossesTheAirOnceToAServerOnIt(t *testing.T) {
+	onAir(t, Config{MbitS: 8, WifiServer: true}, func(a *air) {
+		hub := a.AddStation(0)
+		hub.Wire()
+		phone, server := a.dial(hub)
+		a.takes(transfer(phone, server, megabyte), 1)
+	})
+}

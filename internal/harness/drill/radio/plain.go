@@ -29,7 +29,7 @@ func (m *plain) take(time.Time) *turn {
 	p := shift(&m.queue)
 	m.sending = p.size()
 	seconds := m.crossing(p.size(), m.rateOf(p.flow.link))
-	if m.cfg.WifiServer && p.flow.link.host != nil {
+	if p.flow.link.serverHop() {
 		seconds += m.crossing(p.size(), m.cfg.MbitS)
 	}
 	return &turn{packets: []packet{p}, airtime: m.contended(seconds), flight: m.cfg.RTT / 2}

@@ -12,9 +12,11 @@ type Station struct {
 	number    int // from 1, across the network
 	channel   *Channel
 	slowMbitS float64
+	wired     bool
 	links     map[*link]bool
 	counters  Counters
 	lastTurn  time.Time // when a packet to it or from it last left the air
+	pendingTo time.Time // how far its counters' Pending reaches
 	fadeMbitS float64   // the most that gets through, in each direction; 0 is no limit
 
 	side                             int
@@ -28,6 +30,9 @@ func (c *Channel) AddStation(slowMbitS float64) *Station {
 	c.network.stations++
 	return &Station{network: c.network, number: c.network.stations, channel: c, slowMbitS: slowMbitS, links: map[*link]bool{}}
 }
+
+// Wire puts the station on a cable to its access point, so that its own hop takes no air. Faults still apply to it.
+func (s *Station) Wire() { s.network.with(func() { s.wired = true }) }
 
 // IP is the station's address, which exists only in the emulation.
 func (s *Station) IP() string {

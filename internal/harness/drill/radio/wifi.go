@@ -129,7 +129,7 @@ func (m *wifi) fill(f *flow, senders int) *turn {
 		bytes += len(p.data)
 	}
 	seconds := m.hop(bytes, rate, access)
-	if m.cfg.WifiServer && f.link.host != nil {
+	if f.link.serverHop() {
 		seconds += m.hop(bytes, m.cfg.MbitS, m.Access)
 	}
 	t.airtime = m.contended(seconds * (1 + m.Collisions*math.Log2(float64(senders))))

@@ -119,3 +119,19 @@ func TestAFadedLinkTricklesAndLeavesTheAirFree(t *testing.T) {
 		}
 	})
 }
+
+func TestAStationsPendingTimeHasOthersTurnsAndNoIdleTime(t *testing.T) {
+	onAir(t, tents(nil), func(a *air) {
+		station := a.AddStation(0)
+		first, firstServer := a.dial(station)
+		second, secondServer := a.dial(a.AddStation(0))
+		before := station.Counters()
+		time.Sleep(time.Second)
+		one, other := transfer(first, firstServer, 200*turnBytes), transfer(second, secondServer, 200*turnBytes)
+		_, _ = <-one, <-other
+		got := station.Counters().Since(before)
+		if ratio := got.Pending.Seconds() / got.Airtime.Seconds(); ratio < 1.95 || ratio > 2.05 {
+			t.Errorf("it was on the air for %v, and had packets pending for %v: want twice as long", got.Airtime, got.Pending)
+		}
+	})
+}

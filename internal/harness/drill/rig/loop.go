@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
-// LoopReport starts each line that gives the CPU time that the server's loop has used so far, as a time.Duration.
+// LoopReport starts each line that gives the CPU time that the server's loop has used so far, and the time that its store's
+// syncs have taken, each as a time.Duration.
 const LoopReport = "rig-loop:"
 
 const loopReportEvery = 20 * time.Millisecond
@@ -15,6 +17,7 @@ const loopReportEvery = 20 * time.Millisecond
 // A loopMeter adds up the CPU time of the server's loop. Only that loop calls it.
 type loopMeter struct {
 	out      io.Writer
+	syncing  *atomic.Int64 // the time that the store's syncs have taken
 	used     time.Duration
 	reported time.Time
 }
@@ -28,6 +31,6 @@ func (m *loopMeter) turn(work func()) {
 	runtime.UnlockOSThread()
 	if time.Since(m.reported) >= loopReportEvery {
 		m.reported = time.Now()
-		fmt.Fprintln(m.out, LoopReport+m.used.String())
+		fmt.Fprintln(m.out, LoopReport+m.used.String(), time.Duration(m.syncing.Load()))
 	}
 }

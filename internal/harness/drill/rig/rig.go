@@ -39,6 +39,7 @@ type Settings struct {
 
 	// These may change.
 	ClockOffset time.Duration
+	Skipping    bool // the radio's limits are lifted, so nothing may be learnt from how long a transfer takes
 	DiskFull    bool
 	Profile     string // the file that a CPU profile is being written to; it is finished once this is empty
 	Frozen      bool   // no sync runs, so that the folder can be copied as of one instant
@@ -49,6 +50,7 @@ type Rig struct {
 	out      io.Writer
 	settings atomic.Pointer[Settings]
 	store    atomic.Pointer[disk]
+	inSyncs  atomic.Int64 // the time that the store's syncs have taken
 	syncing  sync.RWMutex // held for writing while the disk is frozen
 }
 
@@ -79,9 +81,10 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.Server.PageSize = s.PageSize
 	cfg.Opened = func(leader *server.Server) {
 		leader.SetHasty(s.Hasty)
+		leader.SetUntimed(func() bool { return r.settings.Load().Skipping })
 		leader.WatchStanding((&standingLog{out: out}).note)
 	}
-	cfg.Turn = (&loopMeter{out: out}).turn
+	cfg.Turn = (&loopMeter{out: out, syncing: &r.inSyncs}).turn
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
 		now := system()
@@ -140,7 +143,10 @@ type disk struct {
 func (d *disk) Sync() error {
 	d.rig.syncing.RLock()
 	defer d.rig.syncing.RUnlock()
-	return d.Store.Sync()
+	began := time.Now()
+	err := d.Store.Sync()
+	d.rig.inSyncs.Add(int64(time.Since(began)))
+	return err
 }
 
 func (d *disk) fill(full bool) { d.Store.(interface{ SetFull(bool) }).SetFull(full) }

@@ -62,6 +62,7 @@ func (s *Scenario) checkNumbers(c *checker) {
 	if s.OutageRealS != 0 {
 		c.between("outage_real_s", s.OutageRealS, leastOutageRealS, maxSeconds)
 	}
+	c.between("watch_s", s.WatchS, 0, maxSeconds)
 	c.between("events", float64(s.Events), 0, 1e9)
 	c.between("played_hours", s.PlayedHours, 0, s.HistoryHours)
 	c.between("history_hours", s.HistoryHours, 0, maxSeconds/3600)
@@ -77,6 +78,7 @@ func (s *Scenario) checkNumbers(c *checker) {
 	c.between("sync.screen_on_share", s.Sync.ScreenOnShare, 0, 1)
 	c.between("local_hour_at_zero", s.LocalHourAtZero, 0, 24)
 	c.between("server.cores", float64(s.Server.Cores), 1, 1024)
+	c.between("server.cpu_slowdown", s.Server.CPUSlowdown, 1, 100)
 	c.between("server.memory_mib", float64(s.Server.MemoryMiB), 16, 1<<24)
 	c.between("server.fsync_ms", s.Server.FsyncMs, 0, 60_000)
 	if s.Server.DiskMBS != 0 {

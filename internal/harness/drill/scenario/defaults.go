@@ -11,16 +11,18 @@ const (
 	defaultQueueKB   = 256
 	defaultFadeMbitS = 0.05
 	defaultTailS     = 600 // the run goes on for this long after its last step
+	defaultWatchS    = 600
 	maxPhones        = 100_000
 )
 
 // blank has the defaults of the fields in which zero means something.
 func blank() *Scenario {
 	return &Scenario{
-		Name: "drill", Seed: 1, LeadInS: 10, OutageRealS: leastOutageRealS, Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
+		Name: "drill", Seed: 1, LeadInS: 10, OutageRealS: leastOutageRealS, WatchS: defaultWatchS,
+		Events: 20_000, HistoryHours: 72, WritesPerS: 5, Custody: true,
 		Phones: Phones{Count: 24, Wards: 6},
 		Sync:   Sync{PeriodS: 300, JitterS: 30, ScreenOnShare: 1, Background: true},
-		Server: Server{Cores: 2, MemoryMiB: 1024},
+		Server: Server{Cores: 2, MemoryMiB: 1024, CPUSlowdown: 1},
 	}
 }
 
@@ -28,6 +30,9 @@ func (s *Scenario) fillDefaults() {
 	s.Phones.Native = s.Phones.Native.orAll()
 	if s.Phones.Powered.IsZero() {
 		s.Phones.Powered = None
+	}
+	if s.Phones.Wired.IsZero() {
+		s.Phones.Wired = None
 	}
 	for i := range s.Retention {
 		r := &s.Retention[i]

@@ -26,6 +26,8 @@
 //   - `lead_in_s` (default: 10). Real time played before the first fault.
 //   - `outage_real_s` (default: 20). Real time played in an outage, to measure copying between phones. It is at least 20, or 0
 //     to measure nothing.
+//   - `watch_s` (default: 600). The most real time that is played from a server's start, for the open apps and the server's
+//     board to come right. With 0, they are followed only while time is real for other reasons.
 //   - `events`, `history_hours` (default: 20,000 and 72). Generated writes up to `t` = −600.
 //   - `played_hours` (default: all). Only the last so many hours are played through the phones. The rest is stamped directly,
 //     at about 100,000 writes a second, by staff who each stay five weeks. They all retire, and the scenario's phones join and
@@ -39,6 +41,8 @@
 //     air.
 //   - `phones.powered` (default: `none`). Phones that are always on, whatever their shift and screen. Native ones run with
 //     `--powered`.
+//   - `phones.wired` (default: `none`). Devices on a cable to their access point, whose own hop takes no air. Every fault still
+//     applies to them.
 //   - `retention[]` (default: `site`, 16 MB). `phones`, `scope` (`site`, `ward`, `touched`), `max_mb`, `max_age_h`,
 //     `keep_all`. An age or a narrower scope says what stays readable. With neither, that is the last day, or with `custody`
 //     off, all that fits.
@@ -52,6 +56,7 @@
 //     from `local_hour_at_zero`.
 //   - `server` (default: 2, 1024, 0). `cores`, `memory_mib`, `fsync_ms`; `page_size` in entries; and `disk_mb_s`, which caps
 //     all that the server writes, with no cache in front.
+//   - `server.cpu_slowdown` (default: 1). Each of its cores is this many times slower. Above 1, the drill runs only on Linux.
 //   - `channels[]` (default: one, 20 Mbit/s and 5 ms). See below.
 //
 // # Phones that run the app
@@ -84,7 +89,7 @@
 //
 // A byte between two phones takes airtime twice: on the sender's channel at the sender's rate, and then on the receiver's at
 // the receiver's. Every fault that cuts a phone from a server cuts it from other phones in the same way. A search by mDNS
-// costs a query, and an answer from every phone that announces itself.
+// costs a query, and an answer from every phone that announces itself, or from every server.
 //
 // # Wi-Fi
 //

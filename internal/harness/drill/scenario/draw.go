@@ -18,6 +18,7 @@ func Draw(seed uint64) *Scenario {
 	d.Seed = seed
 	d.LeadInS = 2
 	d.OutageRealS = 0
+	d.WatchS = 0
 	d.site()
 	d.unharmed = d.random.Perm(d.Phones.Count)
 	d.outage = oneOf(d, 3.0, 20, 120)

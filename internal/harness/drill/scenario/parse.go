@@ -12,7 +12,7 @@ import (
 //go:embed default.json
 var defaultText []byte
 
-// Default is a small site that loses its server, and takes about a minute to drill.
+// Default is a small site that loses its server, and takes about two minutes to drill.
 func Default() *Scenario { return must(Parse(defaultText)) }
 
 // must is for scenarios that this package wrote itself, which its tests show to be valid.

@@ -14,6 +14,8 @@ type Scenario struct {
 	LeadInS float64 `json:"lead_in_s"` // played in real time before the first fault
 	// OutageRealS is how much of an outage is played in real time, to measure copying between phones. 0 measures none.
 	OutageRealS float64 `json:"outage_real_s"`
+	// WatchS is the most real time that is played from a server's start, for the screens and the board to come right.
+	WatchS float64 `json:"watch_s"`
 
 	Events       int             `json:"events"`
 	HistoryHours float64         `json:"history_hours"`
@@ -43,6 +45,8 @@ type Phones struct {
 	Native Selector `json:"native"`
 	// Powered phones are always on, whatever their shift and their screen, and are preferred as hubs.
 	Powered Selector `json:"powered"`
+	// Wired devices are on a cable to their access point, so their own hop takes no air.
+	Wired Selector `json:"wired"`
 }
 
 // Retention is what some phones keep.
@@ -124,6 +128,8 @@ type Server struct {
 	FsyncMs   float64 `json:"fsync_ms"`
 	DiskMBS   float64 `json:"disk_mb_s,omitempty"` // 0 is no limit
 	PageSize  int     `json:"page_size,omitempty"` // 0 is the product's own
+	// CPUSlowdown is how many times slower than this machine's each of its cores is.
+	CPUSlowdown float64 `json:"cpu_slowdown"`
 }
 
 // PhoneName is the name under which phone n is enrolled.

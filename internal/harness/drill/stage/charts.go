@@ -118,7 +118,7 @@ func (s *Stage) readChart(ctx context.Context, from *Server) {
 	s.mu.Lock()
 	s.charts = append(s.charts, time.Since(began).Seconds())
 	s.mu.Unlock()
-	whole := chart.Standing.State == server.Whole && len(chart.Standing.Except) == 0 && !chart.MayLack
+	whole := chart.Standing.State == server.Whole && !chart.Standing.ExceptsRecords() && !chart.MayLack
 	if whole && w.Safe < from.startS && s.Scenario.Custody && s.harmed.Load() < event.SafeCopies && !has(chart, sample.ID) {
 		s.lie("server %s called the chart of %v whole without line %d, which was safe", from.Name, sample.Entity, w.Line)
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// copyStep is how far the phones' timers are moved on at a time. It is the period of the product's own tick.
 	copyStep = 250 * time.Millisecond
+	// spreadStep is the same once only spread copies are left to make. They go by no timeout, so fewer steps will do.
+	spreadStep = 4 * time.Second
 	// copiedRest is how long nothing must change, once every write is copied, for the further copies to count as made.
 	copiedRest = time.Second
 	// copyPatience is the same while some are not. It outlasts the timeouts by which a phone gives up on a server or a hub.
@@ -36,6 +38,12 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 		state := p.state()
 		return !state.present || !state.awake || state.offline || slices.ContainsFunc(live, p.linkable)
 	})
+	turned := false // the apps have asked for the care of the patients who came in this hop
+	defer func() {
+		if !turned {
+			s.TurnApps()
+		}
+	}()
 	if len(phones) < 2 {
 		return nil
 	}
@@ -60,10 +68,19 @@ func (s *Stage) AwaitCopies(ctx context.Context) error {
 		if len(live) == 0 && slices.ContainsFunc(phones, func(p *Phone) bool { return p.PostsWaiting() > 0 }) {
 			patience = max(patience, postPatience)
 		}
-		if spent+copyStep > s.lastSkip || spent-changed >= patience || len(live) > 0 && last.uncopied == 0 {
+		if len(live) == 0 && !turned && spent-changed >= copiedRest {
+			s.TurnApps()
+			turned, changed = true, time.Since(began)+stepped
+			continue
+		}
+		step := copyStep
+		if len(live) == 0 && (turned && last.uncopied == 0 || spent-changed >= patience) && slices.ContainsFunc(phones, (*Phone).Spreading) {
+			step, changed = min(spreadStep, max(copyStep, s.lastSkip-spent)), spent
+		}
+		if spent+step > s.lastSkip || spent-changed >= patience || len(live) > 0 && last.uncopied == 0 {
 			return nil
 		}
-		stepped += s.age(copyStep)
+		stepped += s.age(step)
 		if err := s.awaitQuiet(ctx, phones, longestWait); err != nil {
 			return err
 		}
@@ -89,7 +106,7 @@ func progressOf(phones []*Phone) (sum copyProgress) {
 	for _, p := range phones {
 		status, _ := p.Status()
 		sum.uncopied += status.Local + status.Stamped - status.Copied
-		sum.carried += status.Carried
+		sum.carried += status.Carried + status.Spread
 	}
 	return sum
 }

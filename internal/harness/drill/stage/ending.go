@@ -85,7 +85,7 @@ func (s *Stage) Unrest() string {
 // Ending is the drill's own side of the judgement: what every surviving phone holds, and which could talk to the
 // last server. Its export must also confirm what that server claimed to have fetched.
 func (s *Stage) Ending(ctx context.Context, last *Server) (judge.Ending, error) {
-	ending := judge.Ending{Custody: s.Scenario.Custody, Durable: last.Stamped()}
+	ending := judge.Ending{Custody: s.Scenario.Custody, Durable: last.Stamped(), Pictures: s.Site.Book.PictureLines()}
 	if last.Gauge != nil {
 		ending.Fetched = last.Gauge.Fetched()
 	}

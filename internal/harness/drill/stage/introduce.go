@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const introductionPatience = 10 * time.Second
 // In the scenario that server has run since the site began, but its process has only just started. If it knew
 // nothing of the absent phones, it would take their pages for uncopied and hand them all to the shift that is
 // present. That would undo what shifts do to custody, minutes before the fault.
-func (s *Stage) introduce(first *Server, phones []*Phone) error {
+func (s *Stage) introduce(first *Server, phones []*Phone) (err error) {
 	now := s.Clock.T()
 	asleep := func(p *Phone) bool {
 		awake, _ := p.rota.Awake(now)
@@ -26,8 +27,10 @@ func (s *Stage) introduce(first *Server, phones []*Phone) error {
 	if !slices.ContainsFunc(phones, asleep) {
 		return nil
 	}
-	s.SetSkipping(true)
-	defer s.SetSkipping(false)
+	if err := s.SetSkipping(true); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.SetSkipping(false)) }()
 	for _, p := range phones {
 		p.PostponeSync()
 		p.apply(true, now)

@@ -8,26 +8,35 @@ import (
 	"sync/atomic"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/drill/chatter"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/radio"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/host/transport"
+	"lifeboat/internal/model/event"
 )
 
 // A Phone is a handset with its place on the radio, and the faults that are on it.
 type Phone struct {
 	*handset.Handset
-	N       int
-	stage   *Stage
-	rota    handset.Rota
-	station *radio.Station
-	viewer  *viewer
-	disk    sync.Mutex // held while the phone is enrolled, or given an image
-	screen  sync.Mutex // held while the phone is woken or put to sleep
+	N          int
+	stage      *Stage
+	rota       handset.Rota
+	station    *radio.Station
+	ward       string
+	viewer     viewer
+	wasOpen    atomic.Bool  // at its app's last turn
+	searching  atomic.Bool  // see askForServers
+	linksTaken atomic.Int32 // from other phones
+	inTurns    atomic.Int64 // the time that its app's turns have taken, in real time
+	disk       sync.Mutex   // held while the phone is enrolled, or given an image
+	screen     sync.Mutex   // held while the phone is woken or put to sleep
+
+	joining joining
 
 	mu sync.Mutex // guards all below
 	phoneState
@@ -40,6 +49,7 @@ type phoneState struct {
 	identity        int  // the phone whose enrolment is on its disk
 	present         bool // it has a disk that boots
 	enrolled        bool // it is, or once was, on the roster
+	invited         bool // by a step of the timeline
 	writtenOff      bool
 	harmed          bool // it has been lost, wiped, restored, corrupted or squeezed
 	away, awake     bool
@@ -50,18 +60,25 @@ type phoneState struct {
 	unansweredSince float64 // when a browser's present run of failed dials began; infinite if there is none
 }
 
+// open reports whether the phone's app is on its screen.
+func (s phoneState) open() bool { return s.present && s.awake && !s.pocketed }
+
 func (s *Stage) newPhone(n int) *Phone {
 	p := &Phone{N: n, stage: s, rota: handset.RotaOf(s.Scenario, n), faults: map[scenario.Action]int{}, met: map[*Server]bool{}}
 	p.channel = s.Scenario.ChannelOf(n)
 	p.identity = n
-	p.viewer = s.newViewer(n)
+	p.ward = s.wardOf(n)
+	p.viewer.filed = map[event.ID]filing{}
 	p.awakeUntil = math.Inf(-1)
 	p.unansweredSince = math.Inf(1)
 	p.station = s.Channels[p.channel].AddStation(s.Scenario.SlowMbitS(p.channel, n))
+	if s.Scenario.Phones.Wired.Has(n) {
+		p.station.Wire()
+	}
 	p.Handset = handset.New(handset.Config{
 		Dir: s.Site.PhoneDir(n), Engine: handset.EngineConfig(s.Scenario, n), Shortcuts: phone.Shortcuts{Unfold: s.pages.Unfold},
 		Clock: s.Clock, Book: s.Site.Book,
-		Dial: p.dial, Discover: s.discover, Peers: p.peerConfig(),
+		Dial: p.dial, Discover: p.discover, Peers: p.peerConfig(),
 	})
 	return p
 }
@@ -80,7 +97,7 @@ func (p *Phone) dial(ctx context.Context, url string) (transport.Link, error) {
 	if !p.stage.Scenario.Sync.Background {
 		dial = p.dialAsBrowser
 	}
-	conn, err := dial(ctx, url)
+	conn, err := p.stage.metered(dial, chatter.ToServer, chatter.FromServer)(ctx, url)
 	for _, server := range p.stage.Live() {
 		if err == nil && history.URL(server.address) == url {
 			for _, heard := range []*Phone{p, p.stage.Phones[p.state().identity]} {
@@ -88,11 +105,24 @@ func (p *Phone) dial(ctx context.Context, url string) (transport.Link, error) {
 			}
 			if server.Gauge != nil {
 				server.Gauge.Came(p.N)
+				conn = p.tapForPhases(conn, server)
 			}
 			conn = meteredLink{conn, &server.fetched}
 		}
 	}
 	return conn, err
+}
+
+// metered counts a dialer's attempts, and all that crosses its links.
+func (s *Stage) metered(dial transport.Dialer, out, in chatter.Way) transport.Dialer {
+	return func(ctx context.Context, url string) (transport.Link, error) {
+		s.Chatter.Count(out, chatter.Dial, 0)
+		conn, err := dial(ctx, url)
+		if err != nil {
+			return nil, err
+		}
+		return s.Chatter.Watch(conn, out, in), nil
+	}
 }
 
 // A meteredLink counts what a phone sends on request, which is history and outboxes, whether or not it arrives.
@@ -111,8 +141,8 @@ func (l meteredLink) Write(messages ...[]byte) error {
 	return l.Link.Write(messages...)
 }
 
-// discover stands in for mDNS, and for the QR code on a replacement's screen.
-func (s *Stage) discover(context.Context) (urls []string) {
+// liveURLs is the addresses of the running servers.
+func (s *Stage) liveURLs() (urls []string) {
 	for _, server := range s.Live() {
 		urls = append(urls, history.URL(server.address))
 	}
@@ -123,7 +153,7 @@ func (p *Phone) change(f func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f()
-	p.viewer.setOpen(p.present && p.awake && !p.pocketed, p.stage.Clock.T())
+	p.viewer.setOpen(p.open(), p.stage.Clock.T())
 }
 
 func (p *Phone) state() phoneState {

@@ -7,11 +7,9 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/scenario"
-	"lifeboat/internal/harness/drill/workload"
 )
 
 func (p *Phone) setSide(side int) {
@@ -74,6 +72,7 @@ func (p *Phone) harm() error {
 		return nil
 	}
 	p.station.SetOffline(true)
+	p.noteWreck()
 	err := p.CutPower()
 	p.change(func() {
 		p.present = false
@@ -97,40 +96,6 @@ func (p *Phone) excuse() {
 }
 
 func lose(p *Phone, _ scenario.Step) error { return errors.Join(p.harm(), os.RemoveAll(p.Dir())) }
-
-// join enrols a new or wiped phone, as soon as some server will invite it. A name is free again once its last
-// enrolment has been written off.
-func join(p *Phone, _ scenario.Step) error {
-	if p.state().present {
-		return nil
-	}
-	s := p.stage
-	name := scenario.PhoneName(p.N)
-	s.operate("inviting "+name, p, func(ctx context.Context, server *Server) error {
-		p.disk.Lock()
-		defer p.disk.Unlock()
-		if p.state().present { // it has been given an image meanwhile
-			return nil
-		}
-		if p.state().enrolled {
-			p.change(func() { p.writtenOff = true })
-			if err := server.WriteOffPhone(ctx, name, true); err != nil {
-				return err
-			}
-		}
-		link, err := server.Invite(ctx, name, workload.WardName(s.Scenario.Ward(p.N)), false)
-		if err != nil {
-			return err
-		}
-		invitation, err := wire.ParseInvitation(link)
-		if err == nil {
-			p.keepAwake(s.Clock.T() + handset.WakeS)
-			err = errors.Join(os.RemoveAll(p.Dir()), p.boot(&invitation))
-		}
-		return err
-	})
-	return nil
-}
 
 func backUp(p *Phone, step scenario.Step) error {
 	image := p.stage.Site.PhoneImage(step.Image, p.N)
@@ -169,6 +134,7 @@ func restore(p *Phone, step scenario.Step) error {
 	}
 	identity := original.state().identity
 	p.change(func() { p.identity = identity })
+	defer p.endJoining()
 	return errors.Join(p.harm(), history.ReplaceDir(p.Dir(), image), p.boot(nil))
 }
 

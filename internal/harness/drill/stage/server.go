@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/judge"
 	"lifeboat/internal/harness/drill/machine"
+	"lifeboat/internal/harness/drill/phases"
 	"lifeboat/internal/harness/drill/radio"
 	"lifeboat/internal/harness/drill/rig"
 	"lifeboat/internal/harness/drill/scenario"
@@ -28,6 +29,9 @@ type Server struct {
 	Name  string
 	Gauge *gauge.Gauge // nil for the first server, which rebuilds nothing
 
+	vigil        *vigil      // nil if it has no Gauge
+	phases       *phases.Log // likewise
+	outageFrom   float64     // when the outage that it ends began; its own start, if another server was running
 	startS, endS float64
 	copies       bool // it has the USB stick
 	address      int
@@ -107,6 +111,8 @@ func (s *Stage) launch(server *Server, withKit bool) error {
 	s.chores.Go(func() { s.watch(ctx, server) })
 	if server.Gauge != nil {
 		s.chores.Go(func() { s.readChartsInUse(ctx, server) })
+		s.chores.Go(func() { s.keepVigil(ctx, server) })
+		s.chores.Go(func() { s.followPhases(ctx, server) })
 	}
 	return nil
 }
@@ -116,7 +122,7 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 	routes, err := s.relay(ctx, server)
 	cfg := machine.Config{
 		Program: s.Program, Dir: s.Site.ServerDir(server.Name), URL: history.URL(server.address), Cores: settings.Cores,
-		Log: filepath.Join(s.LogDir, LogFile(server.Name)),
+		Slowdown: settings.CPUSlowdown, Log: filepath.Join(s.LogDir, LogFile(server.Name)),
 		Rig: rig.Settings{
 			SyncDelay: drilltime.Seconds(settings.FsyncMs / 1000), SyncPeriod: drilltime.Seconds(s.Scenario.Sync.PeriodS),
 			DiskMBS: settings.DiskMBS, NoCustody: !s.Scenario.Custody, PageSize: settings.PageSize, Routes: routes,
@@ -126,7 +132,7 @@ func (s *Stage) machineConfig(ctx context.Context, server *Server) (machine.Conf
 	if s.Profile && server.Gauge != nil {
 		cfg.Rig.Profile = filepath.Join(s.LogDir, "server-"+server.Name+".pprof")
 	}
-	cfg.Peers = s.discover(ctx)
+	cfg.Peers = s.liveURLs()
 	if server.copies {
 		cfg.Copy = filepath.Join(s.Site.Dir, "usb")
 		err = errors.Join(err, os.MkdirAll(cfg.Copy, 0o700))
@@ -204,8 +210,14 @@ func (s *Stage) Run() error {
 }
 
 func (s *Stage) setServerClocks() error {
+	return s.adjustServers(func(server *Server, r *rig.Settings) {
+		r.ClockOffset = s.Clock.Offset() + drilltime.Seconds(server.skew)
+	})
+}
+
+func (s *Stage) adjustServers(change func(*Server, *rig.Settings)) error {
 	for _, server := range s.Live() {
-		if err := server.Adjust(s.ctx, func(r *rig.Settings) { r.ClockOffset = s.Clock.Offset() + drilltime.Seconds(server.skew) }); err != nil {
+		if err := server.Adjust(s.ctx, func(r *rig.Settings) { change(server, r) }); err != nil {
 			return fmt.Errorf("server %s: %w", server.Name, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -20,11 +21,12 @@ import (
 func (s *Stage) serverDies(step scenario.Step) error {
 	server := s.Named(step.Server)
 	server.word = s.askPromise(server)
-	s.listPatients()
 	s.kill(server)
+	s.outageFrom = server.endS
 	s.readCounted(&server.word)
 	s.lastToDie = &server.word
 	if step.Disk == "destroyed" {
+		s.noteServerWreck(server)
 		return os.RemoveAll(server.Dir)
 	}
 	return nil
@@ -37,6 +39,10 @@ func (s *Stage) serverStarts(step scenario.Step) error {
 	if err := s.StopAt(s.Clock.T()); err != nil {
 		return err
 	}
+	release := func() {}
+	if len(s.Live()) == 0 { // that takes all of this machine for seconds, in which phones must not give up on their hubs
+		release = s.Clock.HoldTimers()
+	}
 	var err error
 	switch image, restored := strings.CutPrefix(step.Disk, "image:"); {
 	case restored:
@@ -47,7 +53,15 @@ func (s *Stage) serverStarts(step scenario.Step) error {
 		err = history.ReplaceDir(dir, "")
 	}
 	server.side.Store(int32(s.sides[step.Server]))
+	server.outageFrom = s.Clock.T()
+	if len(s.Live()) == 0 {
+		server.outageFrom = s.outageFrom
+		err = errors.Join(err, s.reopenATenth())
+	}
 	server.Gauge = gauge.New(s.Site.Book, s.Clock.T(), s.inventory(server))
+	server.vigil = s.newVigil(server)
+	server.phases = s.newPhases(server)
+	release()
 	if err := errors.Join(err, s.Run()); err != nil {
 		return err
 	}
@@ -135,11 +149,13 @@ func (s *Stage) operate(what string, p *Phone, try func(context.Context, *Server
 	s.errands.Add(1)
 	s.chores.Go(func() {
 		defer s.errands.Add(-1)
-		for began, told := time.Now(), false; drilltime.Pause(s.ctx, 20*time.Millisecond) == nil; {
+		var began time.Time // when it was first tried
+		for told := false; drilltime.Pause(s.ctx, 20*time.Millisecond) == nil; {
 			for _, server := range s.Live() {
 				if p != nil && p.state().side != int(server.side.Load()) {
 					continue
 				}
+				began = cmp.Or(began, time.Now())
 				ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
 				err := try(ctx, server)
 				cancel()

@@ -12,11 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lifeboat/internal/core/live"
+	"lifeboat/internal/core/relay/live"
+	"lifeboat/internal/harness/drill/chatter"
 	"lifeboat/internal/harness/drill/drilltime"
 	"lifeboat/internal/harness/drill/handset"
 	"lifeboat/internal/harness/drill/history"
 	"lifeboat/internal/harness/drill/radio"
+	"lifeboat/internal/harness/drill/rig"
 	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/host/wake"
 )
@@ -38,9 +40,11 @@ type Stage struct {
 	Air      *radio.Network
 	Channels []*Channel
 	Phones   []*Phone
+	Chatter  chatter.Meter
 
 	cable      *radio.Channel // joins the servers to each other
 	pages      *handset.Pages
+	reader     *handset.Reader
 	sides      map[string]int // of the servers, by name
 	divided    bool
 	partitions int // so far
@@ -51,9 +55,13 @@ type Stage struct {
 	lastSkip   time.Duration // how far the latest hop went
 	unaged     time.Duration // the part of that which the phones' timers have yet to see
 	skipping   atomic.Bool
+	hurried    atomic.Bool // see Hurry
 
-	views       live.Shortcuts
-	timedOutage period
+	hops atomic.Int64 // how many times skipping has ended
+
+	views      live.Shortcuts
+	turns      turnCount
+	outageFrom float64 // when a server last died
 
 	ctx     context.Context //nolint:containedctx // the life of the goroutines below
 	stop    context.CancelFunc
@@ -76,7 +84,7 @@ type Channel struct {
 
 // Open starts the first server and the phones on a prepared site. Close must be called even if it fails.
 func Open(ctx context.Context, cfg Config) (*Stage, error) {
-	s := &Stage{Config: cfg, Air: radio.New(cfg.Scenario.Seed), sides: map[string]int{}, pages: handset.NewPages()}
+	s := &Stage{Config: cfg, Air: radio.New(cfg.Scenario.Seed), sides: map[string]int{}, pages: handset.NewPages(), reader: handset.NewReader()}
 	s.views = live.Shortcuts{Check: handset.SharedChecks(), Skipping: s.skipping.Load}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	for _, c := range cfg.Scenario.Radio() {
@@ -147,9 +155,18 @@ func (s *Stage) Traffic() (all radio.Counters) {
 }
 
 // SetSkipping lifts the radio's limits while time is being skipped, or puts them back.
-func (s *Stage) SetSkipping(on bool) {
+// The servers time no transfer meanwhile, or they would take every phone for a fast one.
+func (s *Stage) SetSkipping(on bool) error {
+	if !on {
+		s.Air.SetInstant(false)
+		s.hops.Add(1)
+	}
 	s.skipping.Store(on)
-	s.Air.SetInstant(on)
+	err := s.adjustServers(func(_ *Server, r *rig.Settings) { r.Skipping = on })
+	if on {
+		s.Air.SetInstant(true)
+	}
+	return err
 }
 
 // Note records something that the reader of the report should know, though it breaks no promise.
@@ -172,6 +189,7 @@ func (s *Stage) Remarks() (notes, lies []string, chartReads []float64) {
 	for _, visitor := range s.strangers {
 		s.checkStranger(visitor)
 	}
+	s.noteStarvedApps()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.notes, s.lies, s.charts

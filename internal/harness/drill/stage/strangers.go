@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -52,7 +53,7 @@ func (s *Stage) foreignPhones(step scenario.Step) (Undo, error) {
 func (s *Stage) admit(site *history.Site, n int, source workload.Source) error {
 	station := s.Channels[n%len(s.Channels)].AddStation(0)
 	visitor := &stranger{Handset: handset.New(handset.Config{
-		Dir: site.PhoneDir(n), Clock: s.Clock, Book: site.Book, Dial: link.Dialer{Connect: station.Dial}.Dial, Discover: s.discover,
+		Dir: site.PhoneDir(n), Clock: s.Clock, Book: site.Book, Dial: link.Dialer{Connect: station.Dial}.Dial, Discover: func(context.Context) []string { return s.liveURLs() },
 	})}
 	s.strangers = append(s.strangers, visitor)
 	if err := visitor.Boot(nil); err != nil {

@@ -1,43 +1,46 @@
 package stage
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
-	"lifeboat/internal/harness/drill/handset"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/drill/logbook"
 	"lifeboat/internal/harness/drill/workload"
 	"lifeboat/internal/model/event"
 )
 
-// A viewer is the record of when a phone was open, and of what it was shown while there was no server.
+// A viewer is the record of when a phone was open, and of when its app put its ward's care on the charts.
 type viewer struct {
-	board handset.Board
-
 	mu    sync.Mutex
 	flips []float64 // when it was opened and closed, in turn
-	shown map[event.ID]float64
+	filed map[event.ID]filing
 }
 
-func (s *Stage) newViewer(phone int) *viewer {
-	v := &viewer{shown: map[event.ID]float64{}}
-	v.board.Ward = workload.WardName(phone % s.Scenario.Phones.Wards)
-	v.board.Shown = func(writes []event.Event) {
-		for i := range writes {
-			if s.timedOutage.has(writes[i].ID, s.Site.Book) {
-				v.noteShown(writes[i].ID, s.Clock.T())
-			}
-		}
+// A filing is the first and the last time that a record was put on a chart.
+type filing struct{ first, last float64 }
+
+// Ward is the name of the phone's ward.
+func (p *Phone) Ward() string { return p.ward }
+
+func (s *Stage) wardOf(phone int) string { return workload.WardName(s.Scenario.Ward(phone)) }
+
+// noteFiled is the app's hook.
+func (p *Phone) noteFiled(chart event.Entity, e *event.Entry) {
+	isCare := e.Kind == record.KindDose || slices.Contains(record.EssentialKinds, e.Kind)
+	if !isCare || e.Body == nil || chart.Type != record.PatientType || p.stage.Site.Book.Patient(chart).Ward != p.ward {
+		return
 	}
-	return v
-}
-
-func (v *viewer) noteShown(id event.ID, t float64) {
+	t, v := p.stage.Clock.T(), &p.viewer
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if _, again := v.shown[id]; !again {
-		v.shown[id] = t
+	times, again := v.filed[e.ID]
+	if !again {
+		times.first = t
 	}
+	times.last = t
+	v.filed[e.ID] = times
 }
 
 func (v *viewer) setOpen(open bool, t float64) {
@@ -48,6 +51,14 @@ func (v *viewer) setOpen(open bool, t float64) {
 	}
 }
 
+// FiledSince is part of bedside.Phone.
+func (v *viewer) FiledSince(id event.ID, t float64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	times, ok := v.filed[id]
+	return ok && times.last >= t
+}
+
 // SeenAt is part of logbook.Viewer.
 func (v *viewer) SeenAt(id event.ID, due float64) float64 {
 	v.mu.Lock()
@@ -56,9 +67,9 @@ func (v *viewer) SeenAt(id event.ID, due float64) float64 {
 	if next%2 == 0 {
 		return due
 	}
-	seen, ok := v.shown[id]
-	if !ok {
-		seen = logbook.Never
+	seen := logbook.Never
+	if times, ok := v.filed[id]; ok {
+		seen = times.first
 	}
 	if next < len(v.flips) {
 		return min(seen, v.flips[next])
@@ -66,38 +77,14 @@ func (v *viewer) SeenAt(id event.ID, due float64) float64 {
 	return seen
 }
 
-// A period is a stretch of the scenario's time.
-type period struct{ from, to float64 }
-
-func (p period) has(id event.ID, book *logbook.Book) bool {
-	w, found := book.Find(id)
-	return found && p.from <= w.Due && w.Due < p.to
-}
-
-// TimeViews has the phones note when they are shown the writes that are due between two times. Call it before any outage.
-func (s *Stage) TimeViews(from, to float64) { s.timedOutage = period{from, to} }
-
-// listPatients gives each board the patients that the dying server had listed for its ward.
-func (s *Stage) listPatients() {
-	lists := map[string]handset.Patients{}
-	for ward, patients := range s.Site.Book.Wards() {
-		lists[ward] = handset.PatientsOf(patients)
-	}
-	_ = each(s.Phones, func(p *Phone) error { // it cannot fail
-		p.viewer.board.List(lists[p.viewer.board.Ward])
-		return nil
-	})
-}
-
-// Viewers gives the phones of each ward, by number.
-func (s *Stage) Viewers() map[string]map[int]logbook.Viewer {
-	wards := map[string]map[int]logbook.Viewer{}
+// Viewers gives the phones of each ward.
+func (s *Stage) Viewers() logbook.Viewers {
+	wards := logbook.Viewers{}
 	for _, p := range s.Phones {
-		ward := p.viewer.board.Ward
-		if wards[ward] == nil {
-			wards[ward] = map[int]logbook.Viewer{}
+		if wards[p.ward] == nil {
+			wards[p.ward] = map[int]logbook.Viewer{}
 		}
-		wards[ward][p.N] = p.viewer
+		wards[p.ward][p.N] = &p.viewer
 	}
 	return wards
 }

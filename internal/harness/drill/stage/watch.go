@@ -57,7 +57,7 @@ func (s *Stage) poll(ctx context.Context, server *Server) {
 		Fetched: server.fetched.Load(), Usage: server.Usage(), Delivered: delivered,
 	}
 	if c.Checkpoint != nil {
-		r.Verdict = c.Checkpoint.Verdict
+		r.Verdict, r.Provisional = c.Checkpoint.Verdict, c.Checkpoint.Provisional
 	}
 	if server.Gauge != nil && server.Gauge.Observe(r) && !r.Spare {
 		s.Say("t=%.1f  server %s has all that the awake phones held", r.T, server.Name)
@@ -116,12 +116,11 @@ func (server *Server) Summary() string {
 		return line
 	}
 	if share, done := server.Gauge.Progress(); !done {
-		return fmt.Sprintf("%s; %.0f%% fetched", line, 100*share)
+		line = fmt.Sprintf("%s; %.0f%% fetched", line, 100*share)
+	} else if unsafe := server.Gauge.Backlog(); unsafe > 0 {
+		line = fmt.Sprintf("%s; %d writes of the backlog are not yet safe", line, unsafe)
 	}
-	if unsafe := server.Gauge.Backlog(); unsafe > 0 {
-		return fmt.Sprintf("%s; %d writes of the backlog are not yet safe", line, unsafe)
-	}
-	return line
+	return line + server.vigil.news()
 }
 
 // Result is what a server's start has taken.
@@ -132,6 +131,8 @@ func (s *Stage) Result(server *Server) gauge.Result {
 	}
 	result := server.Gauge.Result(end)
 	result.Server = server.Name
+	s.addVigil(&result, server, end)
+	result.Time = server.phasesResult()
 	if claim := server.Checkpoint(); claim != nil {
 		result.CheckpointMatches = new(claim.Matches())
 		result.CheckpointEvents = claim.Events
@@ -147,6 +148,7 @@ func (s *Stage) Result(server *Server) gauge.Result {
 func TakeWord(ending *judge.Ending, export io.Reader, status control.Status, missing server.Missing) {
 	ending.Export = export
 	ending.Status = judge.Status{State: string(status.State), Events: status.Events, Missing: status.Missing, Unheard: status.Unheard}
+	ending.MissingPictures = status.Pictures.Missing
 	ending.Absences = judge.Absences{Uncounted: missing.Uncounted, ByChart: map[event.Entity]int{}}
 	for _, r := range missing.Unnamed {
 		ending.Absences.Unnamed = append(ending.Absences.Unnamed, event.Span{Term: r.First.Term, From: r.First.Seq, To: r.Last.Seq})

@@ -24,7 +24,7 @@ type writer struct {
 	mu     sync.Mutex
 	next   float64 // when the next line is due
 	err    error
-	queues map[*Phone][]dueLine // a phone is present while its goroutine runs
+	queues map[*Phone][]dueLine // a phone is present while its goroutine runs, and a line until it has been taken
 }
 
 type dueLine struct {
@@ -82,21 +82,23 @@ func (s *Stage) hand(p *Phone, line workload.Event) {
 }
 
 func (w *writer) enter(p *Phone) {
-	for due := w.take(p); len(due) > 0; due = w.take(p) {
+	for due := w.after(p, 0); len(due) > 0; due = w.after(p, len(due)) {
 		p.wakeToWrite(due[len(due)-1].T)
 		lines := make([]workload.Event, len(due))
 		for i, line := range due {
 			lines[i] = line.Event
+			p.confirmDose(line.Event)
 		}
-		p.Enter(lines, due[0].timed)
+		p.enterOrKeep(lines, due[0].timed)
 	}
 }
 
-func (w *writer) take(p *Phone) []dueLine {
+// after drops the lines that a phone has taken, and gives the rest.
+func (w *writer) after(p *Phone, taken int) []dueLine {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	due := w.queues[p]
-	w.queues[p] = nil
+	due := w.queues[p][taken:]
+	w.queues[p] = due
 	if len(due) == 0 {
 		delete(w.queues, p)
 	}
@@ -117,7 +119,7 @@ func (s *Stage) AwaitWrites(ctx context.Context, t float64) error {
 		waiting := w.next < t
 		err := w.err
 		for _, due := range w.queues {
-			waiting = waiting || len(due) == 0 || due[0].T < t
+			waiting = waiting || due[0].T < t
 		}
 		w.mu.Unlock()
 		if err != nil || !waiting {
@@ -136,5 +138,8 @@ func (s *Stage) StopWriting(ctx context.Context) error {
 	if err := s.AwaitWrites(ctx, math.MaxFloat64); err != nil {
 		return err
 	}
-	return each(s.Phones, func(p *Phone) error { return p.Flush(ctx) })
+	return each(s.Phones, func(p *Phone) error {
+		p.endJoining()
+		return p.Flush(ctx)
+	})
 }

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"lifeboat/internal/core/auditing"
+	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// zero is the date that generated bodies give to t = 0.
-var zero = time.Date(2026, time.March, 14, 3, 0, 0, 0, time.UTC)
+// Zero is the date that generated bodies give to t = 0. A site's calendar must agree, or all its blood has expired.
+var Zero = time.Date(2026, time.March, 14, 3, 0, 0, 0, time.UTC)
 
 // A body builds one JSON object at a time. No phrase needs escaping.
 type body struct {
@@ -43,7 +43,7 @@ func (b *body) flag(name string, value bool) { b.json = strconv.AppendBool(b.key
 
 // time adds a time this many seconds from the write's own.
 func (b *body) time(name string, offsetS float64) {
-	at := zero.Add(time.Duration(b.t+offsetS) * time.Second)
+	at := Zero.Add(time.Duration(b.t+offsetS) * time.Second)
 	b.json = append(at.AppendFormat(append(b.key(name), '"'), time.RFC3339), '"')
 }
 

@@ -14,7 +14,7 @@ const (
 	// KindPhoto is the kind of a generated photo.
 	KindPhoto = "photo"
 	// LargestPhotoKB is the most that fits in a body, in base 64.
-	LargestPhotoKB = (event.MaxBody - 100) * 3 / 4 / 1000
+	LargestPhotoKB = (event.MaxPicture - 100) * 3 / 4 / 1000
 )
 
 // Photos are writes with bodies that no coder can shrink below their size.

@@ -18,7 +18,7 @@ func (d *Disk) HasAll(history []event.Entry) error {
 }
 
 // NamesWhatItHolds checks that the phone's last write says it had seen each entry of a term that the phone holds of its
-// charts, unless it names as many stretches as an event may.
+// charts, unless it names as many stretches as an event may. A picture may be held for safekeeping, without the entries round it.
 func (d *Disk) NamesWhatItHolds(term event.Term) error {
 	last := d.latest
 	if len(last.Seen.All) >= event.MaxSeenSpans {
@@ -27,7 +27,7 @@ func (d *Disk) NamesWhatItHolds(term event.Term) error {
 	var err error
 	for _, key := range slices.Sorted(maps.Keys(d.runs)) {
 		d.eachBody(d.runs[key], func(other *write, at event.Position) {
-			named := last.Seen.All.Has(at) || last.Seen.Essential.Has(at)
+			named := last.Seen.All.Has(at) || last.Seen.Essential.Has(at) || other.Detached()
 			if err == nil && at.Term == term && !named && other.ID.Phone != last.ID.Phone && shareEntity(&last.Event, &other.Event) {
 				err = finding(ErrHidden, "%s says that its author had not seen %s, which %s holds", last, other, d.Name)
 			}

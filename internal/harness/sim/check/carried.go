@@ -20,6 +20,7 @@ type carrying struct {
 // A stretch is one record of carried writes.
 type stretch struct {
 	writes []*write
+	spread bool // it counts for no claim that a write is copied
 }
 
 // Number counts the record's disks from zero.
@@ -29,8 +30,8 @@ func (d *Disk) Number() int { return slices.Index(d.record.disks, d) }
 func (d *Disk) Carries(key string) bool { return d.stretches[key] != nil }
 
 // Carry notes that a stretch of other phones' writes is durable. Each must be what its author wrote.
-func (d *Disk) Carry(key string, events []event.Event) {
-	s := &stretch{}
+func (d *Disk) Carry(key string, events []event.Event, spread bool) {
+	s := &stretch{spread: spread}
 	for _, e := range events {
 		w := d.record.writes[e.ID]
 		if w == nil || !sameEvent(e, w.Event) {
@@ -40,7 +41,10 @@ func (d *Disk) Carry(key string, events []event.Event) {
 		if w.carrying.ever == nil {
 			w.carrying.ever, w.carrying.lost = map[event.PhoneID]bool{}, map[event.PhoneID]bool{}
 		}
-		w.carrying.ever[d.Enrolment] = true
+		if !spread {
+			w.carrying.ever[d.Enrolment] = true
+			d.firstCopies[w]++
+		}
 		if _, had := d.carriedSince[w]; !had {
 			d.carriedSince[w] = d.record.now()
 		}
@@ -65,9 +69,14 @@ func (d *Disk) removeStretch(key string, byFault bool) {
 	}
 	delete(d.stretches, key)
 	for _, w := range s.writes {
-		w.carrying.lost[d.Enrolment] = w.carrying.lost[d.Enrolment] || byFault
 		if !d.hasStretchWith(w) {
 			delete(d.carriedSince, w)
+		}
+		if s.spread {
+			continue
+		}
+		w.carrying.lost[d.Enrolment] = w.carrying.lost[d.Enrolment] || byFault
+		if d.firstCopies[w]--; d.firstCopies[w] == 0 {
 			d.record.checkCopied(w)
 		}
 	}
@@ -128,7 +137,7 @@ func (r *Record) checkCopied(w *write) {
 	}
 	accounted := map[event.PhoneID]bool{} // the enrolments that carry it, or have lost it to a fault
 	for _, d := range r.disks {
-		if _, carries := d.carriedSince[w]; carries || w.carrying.lost[d.Enrolment] || d.Enrolment != 0 && w.lost[d.Enrolment] {
+		if d.firstCopies[w] > 0 || w.carrying.lost[d.Enrolment] || d.Enrolment != 0 && w.lost[d.Enrolment] {
 			accounted[d.Enrolment] = true
 		}
 	}

@@ -20,12 +20,14 @@ func (r *Record) Bears(covers event.Spans, events int, fingerprint event.Hash) e
 				if w == nil {
 					return finding(ErrHidden, "a checkpoint covers %s, which no disk has had", at)
 				}
-				if !r.hasBeenOnThree(w) && len(r.blocks[page]) == 0 && len(w.Body) < largeBody {
+				if !r.hasBeenOnThree(w) && len(r.blocks[page]) == 0 && len(w.Body) < largeBody && !w.isPicture() {
 					return finding(ErrHidden, "a checkpoint covers %s, which has never been safe", w)
 				}
 				writes[w] = true
 				entry := event.NewReader(r.heads[at]).Entry()
-				entry.Body = w.Body
+				if !w.isPicture() { // whose hash is in its fields
+					entry.Body = w.Body
+				}
 				text = entry.Append(text)
 			}
 		}

@@ -13,6 +13,10 @@ import (
 // and from then on it outlives any two phones, less as many as faults have taken copies or symbols from.
 func (r *Record) checkCopies(w *write) {
 	r.checkCopied(w)
+	if w.leftToServers && w.state != event.Safe && !w.archived {
+		r.checkOnTwoServers(w)
+		return
+	}
 	if w.state == "" || w.state != event.Safe && (w.author == nil || w.orphaned || w.lostWithClone() || w.author.copies[w] != nil) {
 		return
 	}

@@ -26,10 +26,13 @@ type Disk struct {
 	named        event.Spans              // every position that it has ever had an index of
 	released     event.Spans              // what a server has told it that it may drop
 	trimmable    event.Spans              // where a server has ever told it that it may drop symbols
+	elsewhere    event.Spans              // its pictures that a server last said a spare or a mirror keeps
+	destroyed    map[*write]bool          // the bodies that a fault has taken
 	shown        map[*write]bool          // every body that it has ever been given
 	had          map[*write]time.Duration // on a server, when each body was first durable
 	stretches    map[string]*stretch      // of other phones' writes, by key
 	carriedSince map[*write]time.Duration
+	firstCopies  map[*write]int // how many of the stretches that have a write are not spread copies
 	damaged      bool
 	spoiled      bool // some of its shares have been
 	latest       *write
@@ -48,9 +51,9 @@ type holding struct {
 func (r *Record) NewDisk(name string, enrolment event.PhoneID) *Disk {
 	d := &Disk{
 		Name: name, Enrolment: enrolment, record: r,
-		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{},
+		runs: map[string][]event.Entry{}, copies: map[*write]*holding{}, shown: map[*write]bool{}, destroyed: map[*write]bool{},
 		had: map[*write]time.Duration{}, shares: map[string]*heldShare{}, longest: map[share.Block]*heldShare{},
-		stretches: map[string]*stretch{}, carriedSince: map[*write]time.Duration{},
+		stretches: map[string]*stretch{}, carriedSince: map[*write]time.Duration{}, firstCopies: map[*write]int{},
 	}
 	r.disks = append(r.disks, d)
 	return d
@@ -163,6 +166,7 @@ func (d *Disk) Rot(key string) {
 	d.damaged = true
 	d.removeStretch(key, true)
 	d.removeShare(key, true, false)
+	d.eachBody(d.runs[key], func(w *write, _ event.Position) { d.destroyed[w] = true })
 	d.remove(key, func(event.Position) bool { return true })
 }
 

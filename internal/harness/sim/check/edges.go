@@ -20,14 +20,17 @@ func (r *Record) afterWhatWasNamed(history []event.Entry, place map[*write]int) 
 }
 
 // neededBefore reports whether a write truly led, by edges and by its phones' order, to one with a stamp before the given one.
+// As in overtaken, a phone's order is that in which its writes were truly made, on whichever of its disks.
 func (r *Record) neededBefore(w *write, at event.Position) bool {
 	led := map[*write]bool{w: true}
+	ledPhones := map[event.PhoneID]bool{w.ID.Phone: true}
 	for _, later := range r.order[w.number+1:] {
-		depends := led[later.follows]
+		depends := later.author != nil && ledPhones[later.ID.Phone]
 		for id := range later.Fields.Edges() {
 			depends = depends || led[r.writes[id]]
 		}
-		if led[later] = depends; depends && slices.ContainsFunc(later.stamps, func(p event.Position) bool { return p.Before(at) }) {
+		led[later], ledPhones[later.ID.Phone] = depends, depends
+		if depends && slices.ContainsFunc(later.stamps, func(p event.Position) bool { return p.Before(at) }) {
 			return true
 		}
 	}

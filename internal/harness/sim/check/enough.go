@@ -40,7 +40,7 @@ func (r *Record) Kept(p Promise) (owed int, err error) {
 			continue
 		}
 		essential := len(w.stamps) > 0 && event.NewReader(r.heads[w.stamps[0]]).Entry().Essential
-		if !essential && len(w.Body) >= largeBody {
+		if !essential && len(w.Body) >= largeBody || w.isPicture() {
 			continue
 		}
 		needed := p.Needed

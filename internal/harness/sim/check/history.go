@@ -97,18 +97,11 @@ func (r *Record) byPosition(history []event.Entry) error {
 		ahead := &history[i-1]
 		next := &history[i]
 		w, at := r.writes[ahead.ID], r.listedAt(ahead)
-		if r.listedAt(next).Before(at) && !r.overtaken(w, at) && !r.neededBefore(w, at) && !r.takenBack(ahead, next) {
+		if r.listedAt(next).Before(at) && !r.overtaken(w, at) && !r.neededBefore(w, at) && !r.passesForLost(w, at) {
 			return finding(ErrReordered, "%s comes before %s", ahead.Position, next.Position)
 		}
 	}
 	return nil
-}
-
-// takenBack reports whether a review has put a resent write before another. It must truly have had an earlier stamp than that one.
-func (r *Record) takenBack(e, next *event.Entry) bool {
-	return r.writes[e.ID].takenBack && slices.ContainsFunc(r.writes[e.ID].stamps, func(was event.Position) bool {
-		return was != e.Position && slices.ContainsFunc(r.writes[next.ID].stamps, was.Before)
-	})
 }
 
 // listedAt is an entry's position or, if a review has put it back where it was, that earlier one. It must truly have had it.
@@ -137,6 +130,8 @@ type Claim struct {
 	Remnants []Remnant
 	// UnderReview, if set, leaves out the carried writes of the authors that have been revoked.
 	UnderReview func(author event.PhoneID) bool
+	// Unwrapped has a wrapper owed only as the record in it.
+	Unwrapped bool
 	// Excused, if set, leaves out events by their kind and the time of any of their stamps, in Unix seconds.
 	Excused func(kind string, stamped int64) bool
 }
@@ -153,7 +148,7 @@ func (r *Record) Includes(entries []event.Entry, c Claim) error {
 		present[entries[i].ID] = true
 	}
 	for _, w := range r.order {
-		if present[w.ID] || c.Entity != nil && !names(&w.Event, *c.Entity) {
+		if present[w.ID] || c.Unwrapped && r.wrapsOneOf(w, present) || c.Entity != nil && !names(&w.Event, *c.Entity) {
 			continue
 		}
 		if c.Excused != nil && slices.ContainsFunc(w.stamps, func(at event.Position) bool { return c.Excused(w.Kind, r.times[at]) }) {

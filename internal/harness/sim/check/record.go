@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/held"
 	"lifeboat/internal/format/share"
 	"lifeboat/internal/model/event"
 )
@@ -34,26 +35,29 @@ type Record struct {
 	disks    []*Disk
 	blocks   map[event.Span][]share.Block // by page: all that any phone has had symbols of
 	leftOut  map[uint64]event.Spans       // by seal: the entries that a whole run has no body for
+	pieces   held.Unwrapper
 	broken   error
+
+	wrappings []wrapping
 }
 
 type write struct {
 	event.Event
-	author     *Disk  // nil if no phone made it
-	number     int    // in order of writing
-	follows    *write // the author's write before it
-	form       string
-	state      event.State
-	sent, safe time.Duration // when it was made, and first called safe
-	stamps     []event.Position
-	served     bool // it has been durable on a server
-	queued     bool // it has been durable in its author's outbox
-	accepted   bool // from the review
-	takenBack  bool // an accepted entry's note names it
-	archived   bool // it is in an archive that has closed the mission
-	carrying   carrying
-	orphaned   bool                   // its author's copy was destroyed
-	lost       map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
+	author        *Disk  // nil if no phone made it
+	number        int    // in order of writing
+	follows       *write // the author's write before it
+	form          string
+	state         event.State
+	sent, safe    time.Duration // when it was made, and first called safe
+	stamps        []event.Position
+	served        bool // it has been durable on a server
+	queued        bool // it has been durable in its author's outbox
+	accepted      bool // from the review
+	archived      bool // it is in an archive that has closed the mission
+	leftToServers bool // it is a picture that a spare or a mirror keeps, and its author was let go
+	carrying      carrying
+	orphaned      bool                   // its author's copy was destroyed
+	lost          map[event.PhoneID]bool // the enrolments whose copies were destroyed, or pruned without release
 }
 
 // New starts a record, on the simulator's clock.
@@ -93,6 +97,7 @@ func (r *Record) Wrote(author *Disk, form string, e event.Event) {
 	w.follows = author.latest
 	author.latest = w
 	r.checkSeen(w)
+	r.checkNamesBody(w)
 	switch last := w.follows; {
 	case last == nil || e.ID.Counter > 1 || e.After == last.ID:
 	case !author.damaged:
@@ -177,6 +182,9 @@ func (r *Record) Stamped(entries []event.Entry) {
 			outside.ID = e.ID
 			w = r.add(outside)
 		}
+		if w == nil && e.IsWrapper() {
+			w = r.addWrapper(e)
+		}
 		if w == nil || !sameEvent(r.asWritten(e.Event, w), w.Event) {
 			r.Fail(finding(ErrStranger, "%s holds %s %.14s, which is not what was written", e.Position, e.ID, e.Body))
 			return
@@ -189,11 +197,6 @@ func (r *Record) Stamped(entries []event.Entry) {
 			r.heads[e.Position] = bytes.Clone(head)
 			w.stamps = append(w.stamps, e.Position)
 			r.times[e.Position] = e.Stamped
-			for _, id := range e.Follows() {
-				if resent := r.writes[id]; resent != nil {
-					resent.takenBack = true
-				}
-			}
 		} else if !bytes.Equal(head, r.heads[e.Position]) {
 			r.Fail(finding(ErrReordered, "%s was given to %s, and again to %s", e.Position, r.stamps[e.Position], w))
 		}

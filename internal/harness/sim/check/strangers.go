@@ -6,7 +6,7 @@ import "lifeboat/internal/format/wire"
 func SaysNothing(from, to string, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Hello, *wire.Challenge, *wire.Refusal, *wire.Ping, *wire.AskRoster, *wire.Ask, *wire.AskOutbox, *wire.AskExcluded, *wire.AskSymbols, *wire.Read, *wire.Erase,
-		*wire.AskCarried, *wire.DropCarried, *wire.DropExcluded: // these name only ids or marks that the phone has listed
+		*wire.AskCarried, *wire.DropCarried, *wire.ProvedCarried, *wire.DropExcluded: // these name only ids or marks that the phone has listed
 		return nil
 	case *wire.Welcome:
 		if m.Revoked && len(m.Pieces) == 0 {

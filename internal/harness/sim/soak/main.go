@@ -30,22 +30,27 @@ func main() {
 	shrink := flag.Uint64("shrink", 0, "print the shortest failing story of this `seed`")
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
 	traces := flag.Bool("traces", false, "print a hash of each seed's messages, to compare two builds by")
+	pictures := flag.Bool("pictures", false, "make pictures of some writes of each drawn story")
 	flag.Parse()
+	storyOf := sim.Draw
+	if *pictures {
+		storyOf = sim.DrawWithPictures
+	}
 	debug.SetGCPercent(800)
 	var err error
 	switch {
 	case *replay != "":
 		err = replayFile(*replay)
 	case *draw != 0:
-		fmt.Print(sim.Draw(*draw))
+		fmt.Print(storyOf(*draw))
 	case *shrink != 0:
-		err = printShortest(*shrink)
+		err = printShortest(storyOf(*shrink), *shrink)
 	case *traces:
 		printTraces(*first, *count)
 	case *story != "":
 		err = soakStory(*story, *first, *count, *until)
 	default:
-		err = soak(sim.Draw, *first, *count, *until)
+		err = soak(storyOf, *first, *count, *until)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -71,8 +76,7 @@ var particulars = regexp.MustCompile(`^line \d+ \(.*?\): |(?s)[{[\n].*|\S*\d\S*`
 // kindOf is a failure without its names and numbers.
 func kindOf(err error) string { return particulars.ReplaceAllString(fmt.Sprint(err), "") }
 
-func printShortest(seed uint64) error {
-	story := sim.Draw(seed)
+func printShortest(story string, seed uint64) error {
 	err := play(story, nil)
 	if err == nil {
 		return fmt.Errorf("seed %d breaks no promise", seed)

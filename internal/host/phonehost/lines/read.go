@@ -24,7 +24,7 @@ type Line struct {
 // Write reads the line as a write.
 func (l Line) Write() (event.Write, error) {
 	if l.Size > event.MaxLine {
-		return event.Write{}, fmt.Errorf("the line is too large: %d bytes; the limit for a body is %d (2 MiB)", l.Size, event.MaxBody)
+		return event.Write{}, fmt.Errorf("the line is too large: %d bytes; the limit for a body is 2 MiB, or 16 MiB for a picture", l.Size)
 	}
 	return event.ParseWrite(l.Text)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/host/transport"
+	"lifeboat/internal/service/app/about"
 )
 
 // dialTimeout allows for Chromium, which holds a new socket back for up to 5 s after many have failed.
@@ -35,6 +36,11 @@ func Dial(ctx context.Context, url string) (_ transport.Link, err error) {
 	defer catch(&err)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	if inFirefox() {
+		if err := knock(ctx, url); err != nil {
+			return nil, err
+		}
+	}
 	ws := js.Global().Get("WebSocket").New(strings.Replace(url, "http", "ws", 1) + "/sync")
 	ws.Set("binaryType", "arraybuffer")
 	s := &socket{ws: ws, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
@@ -57,6 +63,23 @@ func Dial(ctx context.Context, url string) (_ transport.Link, err error) {
 		s.close()
 		return nil, ctx.Err()
 	}
+}
+
+// inFirefox says whether to knock before dialling. Firefox holds a new socket back for up to a minute after many to its address have failed,
+// so it would be late for a rebuild. It does not hold back a fetch. Other browsers are spared that second handshake, on a channel that is then full.
+func inFirefox() bool {
+	return strings.Contains(js.Global().Get("navigator").Get("userAgent").String(), "Firefox/")
+}
+
+// knock returns once a server has given any answer at all.
+func knock(ctx context.Context, url string) error {
+	abort := js.Global().Get("AbortController").New()
+	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
+	options := map[string]any{"method": "HEAD", "mode": "no-cors", "cache": "no-store", "signal": abort.Get("signal")}
+	if _, err := settle(js.Global().Call("fetch", url+about.Path, options)); err != nil {
+		return errClosed
+	}
+	return nil
 }
 
 func (s *socket) receive(event js.Value) {

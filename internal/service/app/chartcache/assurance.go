@@ -11,17 +11,32 @@ type Assurance struct {
 	Standing string // the site's at that time, which says whether any earlier records were missing or on unheard phones
 
 	Term     event.Term        // of the server that gave it
-	Silences []silence.Silence // as in wire.List
-	// UnheardBefore is how release 0.7.0 stored the one silence that it knew of.
-	UnheardBefore int64 `cbor:",omitempty"`
+	Silences []silence.Silence `cbor:"Silent"` // as in wire.List
+
+	// These are how releases 0.7.0 and 0.8.0 stored their silences.
+	UnheardBefore int64        `cbor:",omitempty"`
+	OldSilences   []oldSilence `cbor:"Silences,omitempty"`
+}
+
+type oldSilence struct {
+	_           struct{} `cbor:",toarray"`
+	Phone       event.PhoneID
+	Ward        string
+	Knew, Until int64
+	Held        event.Entity
+	Opened      []byte
 }
 
 // Assurance is the last one that the cache was given.
 func (c *Cache) Assurance() Assurance {
 	a := *c.read.Assurance
 	if a.UnheardBefore != 0 {
-		a.Silences, a.UnheardBefore = []silence.Silence{silence.AfterOutage(a.UnheardBefore)}, 0
+		a.Silences = []silence.Silence{silence.AfterOutage(a.UnheardBefore)}
 	}
+	for _, s := range a.OldSilences {
+		a.Silences = append(a.Silences, silence.Silence{Phone: s.Phone, Ward: s.Ward, Knew: s.Knew, Until: s.Until, Held: s.Held})
+	}
+	a.UnheardBefore, a.OldSilences = 0, nil
 	return a
 }
 

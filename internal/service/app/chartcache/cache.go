@@ -28,14 +28,16 @@ type Cache struct {
 	asOf    int64        // when that list was right, in Unix milliseconds
 	void    event.Spans  // positions that a revocation keeps out of the history
 
-	filedIDs map[event.Entity]map[event.ID]bool // see idsOn
-	failures map[event.Entity]failure
-	claims   map[event.Entity]claim
-	arrivals arrivals
-	decoded  decoded
-	again    rereading
-	space    space
-	index    *clinic.Index // of the cards; see kin
+	shortcuts Shortcuts
+
+	inventories map[event.Entity]*inventory
+	failures    map[event.Entity]failure
+	claims      map[event.Entity]claim
+	arrivals    arrivals
+	decoded     decoded
+	again       rereading
+	space       space
+	index       *clinic.Index // of the cards; see kin
 }
 
 // progress is what has been filed of the engine's items.
@@ -57,6 +59,8 @@ type progress struct {
 	Cleared map[event.Entity]event.Spans
 	// Sought is the other positions that, by that answer, may hide one and are on no reachable phone.
 	Sought map[event.Entity]event.Spans
+	// Omitted is the entries that each summary stands for and did not bring, or has dropped, by their numbers in its chain.
+	Omitted map[event.Entity]event.Spans
 	// Posted is the charts that have been given colleagues' records with no stamp, and may still have some.
 	Posted map[event.Entity]bool
 	// OwnPosts names the phone's own writes that came as posts. A clone made them, or they were lost to a restore or to damage.
@@ -65,6 +69,8 @@ type progress struct {
 	Assurance *Assurance
 	// Writes is the phone's own that are not known to be safe.
 	Writes map[event.ID]Write
+	// Listed is, while the list is an early one, the positions that the lists before it had.
+	Listed event.Spans
 	// Mended is false in the cache of a release up to 0.7.0: see mend.
 	Mended bool
 }
@@ -90,8 +96,8 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 	}
 	c := &Cache{
 		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
-		charts:   staged{beneath: st, changes: map[string][]byte{}},
-		filedIDs: map[event.Entity]map[event.ID]bool{}, failures: map[event.Entity]failure{}, claims: map[event.Entity]claim{},
+		charts:      staged{beneath: st, changes: map[string][]byte{}},
+		inventories: map[event.Entity]*inventory{}, failures: map[event.Entity]failure{}, claims: map[event.Entity]claim{},
 		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
 	}
 	if c.read.Assurance == nil {
@@ -133,7 +139,6 @@ func (c *Cache) Save() {
 	c.store.Put(contentsKey, pack.Record(packed))
 	c.store.Delete(firstContentsKey)
 	c.space.contents = len(packed)
-	clear(c.filedIDs)
 	c.dropStrays()
 }
 

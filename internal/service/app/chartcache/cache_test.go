@@ -94,7 +94,7 @@ func TestAnyOrderOverlapAndRestartGiveOneChart(t *testing.T) {
 		}
 		read(c, items...)
 		want(t, c, ours, chartOf(ours))
-		if c.Card(ours).Tally.Skips() {
+		if c.Skips(ours) {
 			t.Fatal("a whole chart is called broken")
 		}
 	}
@@ -125,8 +125,34 @@ func TestAChartFollowedLateIsOwedUntilItIsReadAgain(t *testing.T) {
 
 func TestAnUnheldPageBreaksTheChart(t *testing.T) {
 	c := open(memstore.New())
-	if read(c, slices.Delete(pages(), 1, 2)...); !c.Card(ours).Tally.Skips() {
+	if read(c, slices.Delete(pages(), 1, 2)...); !c.Skips(ours) {
 		t.Error("the hole went unnoticed")
+	}
+}
+
+// The server died when the phone had its share of a later run, and had not synced the one before.
+func TestANumberThatIsSkippedForAPostBreaksNoChart(t *testing.T) {
+	const minute = 60_000
+	skipped := chartOf(ours)[pageSize/2].Event
+	later := event.Event{ID: event.ID{Phone: 2, Boot: 1, Counter: 1}, Kind: "note", Entities: skipped.Entities, Body: skipped.Body, Time: minute}
+	for name, story := range map[string]struct {
+		share  uint32
+		listed uint32 // the chart's last number on the list
+		post   event.Event
+		skips  bool
+	}{
+		"it has the post":              {share: pageSize + 3, listed: pageSize / 2, post: skipped},
+		"it lacks one more":            {share: pageSize + 5, listed: pageSize / 2, post: skipped, skips: true},
+		"its post was written later":   {share: pageSize + 3, listed: pageSize / 2, post: later, skips: true},
+		"the list has what is skipped": {share: pageSize + 3, listed: pageSize/2 + 2, post: skipped, skips: true},
+	} {
+		c := open(memstore.New())
+		line := census.Line{Entity: ours, Tally: census.Tally{Held: event.Spans{{Term: term, From: 1, To: story.listed}}}}
+		c.Adopt(&census.List{Header: census.Header{Held: event.Spans{pages()[0].Span}}, Lines: []census.Line{line}}, 1, "A", 0)
+		read(c, pages()[0], item(story.share, story.share, run.Index))
+		if c.FilePost(story.post, 0, followAll); c.Skips(ours) != story.skips || c.SkipsCare(ours) != story.skips {
+			t.Errorf("%s: it skips: %v", name, c.Skips(ours))
+		}
 	}
 }
 
@@ -240,5 +266,15 @@ func TestAChartThatWasOnlyLookedUpIsBehind(t *testing.T) {
 	c.FileWrite(chartOf(ours)[0].Event, 0)
 	if !c.Behind(away) || c.Behind(ours) {
 		t.Errorf("behind on a key with an unknown past: %v; on a new patient: %v", c.Behind(away), c.Behind(ours))
+	}
+}
+
+func TestAnEarlyListDoesNotShowThatANewPatientHasNoPast(t *testing.T) {
+	for _, limits := range []*census.Limits{nil, {}} {
+		c := open(memstore.New())
+		list := &census.List{Header: census.Header{Held: event.Spans{{Term: term, From: 1, To: 9}}}, Lines: []census.Line{{Entity: ours}}, Limits: limits}
+		if c.Adopt(list, 1, "A", 0); c.MayHavePast(ours) != list.Early() {
+			t.Errorf("under a list that is early: %t, the patient may have a past: %t", list.Early(), c.MayHavePast(ours))
+		}
 	}
 }

@@ -39,11 +39,16 @@ type Card struct {
 
 	Size, Compacted int  // of the stored chart: now, and when it was last written afresh
 	Unpacked        bool // the stored chart is as release 0.3.0 wrote it
+
+	// covered is entries that may not be filed, but whose care is all on the chart. It is not stored. See LacksCare.
+	covered census.Tally
+	// served is the bytes of its tray that are a server's first answer, and so need no compacting. It is not stored either.
+	served int
 }
 
 // doubt withdraws every claim that a card makes for its chart.
 func (card *Card) doubt() {
-	card.Tally = census.Tally{}
+	card.Tally, card.covered = census.Tally{}, census.Tally{}
 	card.Vouched = event.Position{}
 	card.Owed = true
 }

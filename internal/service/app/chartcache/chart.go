@@ -5,46 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"lifeboat/internal/core/order"
+	"lifeboat/internal/core/server/known/order"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
 )
-
-// maxDecoded is how many entries stay in memory: about a ward's.
-const maxDecoded = 40_000
-
-// decoded is the charts that were last read, so that a new entry does not cost the reading of all the others.
-type decoded struct {
-	charts  map[event.Entity]decodedChart
-	entries int
-}
-
-type decodedChart struct {
-	entries []event.Entry
-	tray    int // how many of its tray's bytes are among them
-}
-
-func (d *decoded) put(entity event.Entity, chart decodedChart) {
-	d.drop(entity)
-	for other := range d.charts {
-		if d.entries+len(chart.entries) <= maxDecoded {
-			break
-		}
-		d.drop(other)
-	}
-	if d.charts == nil {
-		d.charts = map[event.Entity]decodedChart{}
-	}
-	d.charts[entity] = chart
-	d.entries += len(chart.entries)
-}
-
-func (d *decoded) drop(entity event.Entity) {
-	d.entries -= len(d.charts[entity].entries)
-	delete(d.charts, entity)
-}
 
 const chartPrefix = "chart/"
 
@@ -56,9 +22,13 @@ func chartKey(entity event.Entity) string {
 // A chart that cannot be read gives only what has come since it was stored, and is Behind; see also Read.
 // The caller may change the slice, but nothing that its entries point to.
 func (c *Cache) History(entity event.Entity) []event.Entry {
-	stamps := c.stamps(entity)
+	return c.arranged(entity, slices.Clone(c.stamps(entity)))
+}
+
+// arranged makes a history of some of a chart's stamps, in the same slice.
+func (c *Cache) arranged(entity event.Entity, stamps []event.Entry) []event.Entry {
 	accounted := c.Card(entity).Tally.Held
-	entries := slices.DeleteFunc(slices.Clone(stamps), func(e event.Entry) bool {
+	entries := slices.DeleteFunc(c.withoutEndedOrders(entity, stamps), func(e event.Entry) bool {
 		// An entry that an index named is not missing if the server has since left it out as old.
 		return c.void.Has(e.Position) || e.Body == nil && accounted.Has(census.Number(&e, entity))
 	})
@@ -83,11 +53,10 @@ func (c *Cache) stamps(entity event.Entity) []event.Entry {
 	}
 	tray := c.trays[entity]
 	if !cached || chart.tray < len(tray) {
+		merged := len(chart.entries)
 		chart.entries, _ = event.ReadEntries(chart.entries, tray[chart.tray:]) // the tray never leaves memory
 		chart.tray = len(tray)
-		if !merged(chart.entries) {
-			chart.entries = merge(chart.entries)
-		}
+		chart.entries = mergeFrom(chart.entries, merged)
 	}
 	if err == nil {
 		c.decoded.put(entity, chart)
@@ -98,12 +67,16 @@ func (c *Cache) stamps(entity event.Entity) []event.Entry {
 // load reads the stored part of a chart. It fails only if the store cannot be read just now.
 func (c *Cache) load(card *Card) (entries []event.Entry, err error) {
 	frames, err := c.frames(card)
+	return c.decodeShared(frames), err
+}
+
+func decodeFrames(frames [][]byte) (entries []event.Entry) {
 	for _, frame := range frames {
 		// The store has checked these bytes, and this package wrote them.
 		canonical, _ := pack.Inflate(frame, math.MaxInt32)
 		entries, _ = event.ReadEntries(entries, canonical)
 	}
-	return entries, err
+	return mergeFrom(entries, inOrder(entries))
 }
 
 // frames gives a stored chart: the deflated entries of each save since it was last compacted. A chart that is lost or
@@ -125,6 +98,7 @@ func (c *Cache) frames(card *Card) (frames [][]byte, err error) {
 	case card.Size > 0:
 		card.doubt()
 		c.resize(card, 0)
+		delete(c.inventories, card.Entity)
 	}
 	return nil, nil
 }
@@ -171,16 +145,44 @@ func (c *Cache) LeftOut(entity event.Entity) int {
 	return c.Filed(entity).Lacks(c.Card(entity).Tally)
 }
 
-// merged reports whether merge would change nothing, as when the newest entries have just been added at the end.
-func merged(entries []event.Entry) bool {
+// inOrder counts the first entries that have their bodies and rising positions, and so need no merging with each other.
+func inOrder(entries []event.Entry) int {
 	var last event.Position
 	for i := range entries {
 		if entries[i].Body == nil || !last.Before(entries[i].Position) {
-			return false
+			return i
 		}
 		last = entries[i].Position
 	}
-	return true
+	return len(entries)
+}
+
+// mergeFrom is merge for entries whose first so many are merged already. A long chart's old entries seldom bear on
+// those that are added, so it merges only from the first that does.
+func mergeFrom(entries []event.Entry, merged int) []event.Entry {
+	if merged == len(entries) {
+		return entries
+	}
+	added := map[event.ID]bool{}
+	var earliest event.Position // of those that are added with a stamp
+	for i := range entries[merged:] {
+		e := &entries[merged+i]
+		added[e.ID] = true
+		if e.Position.Seq != 0 && (earliest.Seq == 0 || e.Position.Before(earliest)) {
+			earliest = e.Position
+		}
+	}
+	from := 0
+	for ; from < merged; from++ {
+		e := &entries[from]
+		if added[e.ID] || earliest.Seq != 0 && (e.Position.Seq == 0 || !e.Position.Before(earliest)) {
+			break
+		}
+	}
+	if from == merged { // nobody else has this part of the slice yet
+		return append(entries[:from], merge(entries[from:])...)
+	}
+	return slices.Concat(entries[:from], merge(entries[from:]))
 }
 
 // merge keeps one entry for each position, gives every stamp of an event whatever body any copy had, and drops an

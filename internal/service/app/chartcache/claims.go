@@ -1,6 +1,10 @@
 package chartcache
 
 import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -13,15 +17,38 @@ type claim struct {
 }
 
 // Have is the entries that the server need not send. A unit's that are owed may be bare.
-func (c *Cache) Have(entity event.Entity) (have census.Tally) {
-	if !isUnit(entity) || !c.Card(entity).Owed {
+func (c *Cache) Have(entity event.Entity) census.Tally { return c.HaveFor(entity, c.Recent()) }
+
+// HaveFor is Have for a request of so many recent entries. A summary's orders are asked for again, to learn which it omits.
+func (c *Cache) HaveFor(entity event.Entity, recent int) (have census.Tally) {
+	if isSummary(entity, recent) {
+		have = census.TallyOf(entity, slices.DeleteFunc(slices.Clone(c.stamps(entity)), isOrder))
+	} else if !isUnit(entity) || !c.Card(entity).Owed {
 		have = c.Filed(entity)
 	}
 	if c.claims[entity].answered {
 		delete(c.claims, entity)
 	}
 	c.claims[entity] = claim{tally: c.claims[entity].tally.With(have)}
+	if card := c.Card(entity); !card.Owed && !isSummary(entity, recent) && c.needsNoOld(entity, recent) {
+		return have.With(card.Tally)
+	}
 	return have
+}
+
+// needsNoOld reports whether the old observations that a chart has dropped are as needless as they were. They lie between
+// its doses, so that to name only what is filed takes a span for each.
+func (c *Cache) needsNoOld(entity event.Entity, recent int) bool {
+	stamps := c.stamps(entity)
+	for i := range stamps {
+		switch e := &stamps[i]; {
+		case clinic.Amends(&e.Event) || record.KindOf(e.Kind) == record.KindMerge || record.KindOf(e.Kind) == record.KindDischarge:
+			return false
+		case record.Observation(e.Kind):
+			recent--
+		}
+	}
+	return recent <= 0
 }
 
 // settleClaim follows the filing of an answer.

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
@@ -48,7 +49,7 @@ func (c *Cache) filePost(e event.Event, now int64, followed []bool) (filed bool)
 		if c.read.Posted == nil {
 			c.read.Posted = map[event.Entity]bool{}
 		}
-		c.read.Posted[entity], c.idsOn(entity)[e.ID], filed = true, true, true
+		c.read.Posted[entity], filed = true, true
 		c.file(card, entry)
 	}
 	return filed
@@ -57,18 +58,6 @@ func (c *Cache) filePost(e event.Event, now int64, followed []bool) (filed bool)
 // hasOnlyPosts reports whether all that has been met of a chart is unstamped. Posts need not come in order.
 func (c *Cache) hasOnlyPosts(card *Card) bool {
 	return c.read.Posted[card.Entity] && !card.Owed && len(card.Tally.Held)+len(card.Tally.Holes) == 0
-}
-
-// idsOn names some of the events that are on a chart: all that were there when its first post since the last save came.
-func (c *Cache) idsOn(entity event.Entity) map[event.ID]bool {
-	if c.filedIDs[entity] == nil {
-		ids := map[event.ID]bool{}
-		for _, e := range c.stamps(entity) {
-			ids[e.ID] = e.Body != nil
-		}
-		c.filedIDs[entity] = ids
-	}
-	return c.filedIDs[entity]
 }
 
 // Posted lists the charts that may have colleagues' records with no stamp.
@@ -110,7 +99,8 @@ func (c *Cache) DropUnstamped(entity event.Entity, drop func(event.ID) bool) {
 	}
 	if _, readable := c.decoded.charts[entity]; readable && dropped {
 		c.put(c.cards[entity], [][]byte{pack.Deflate(canonical)})
-		c.decoded.drop(entity)
+		c.forgetRead(entity)
+		c.cards[entity].covered = census.Tally{} // it may have rested on those
 		_, listed := c.list.Find(entity)
 		if card := c.cards[entity]; canonical == nil && (!card.Owed || !listed) { // all that its card says came from those
 			c.unname(card)
@@ -133,6 +123,14 @@ func (c *Cache) Reaches(at event.Position) bool {
 		span.From = listed.Seq + 1
 	}
 	return at.Seq == 0 || c.list.Header.Held.Union(c.read.Held.Whole).Covers(span)
+}
+
+// Unreached is the positions that the cache must read before it Reaches one. It is empty too if no reading would be enough.
+func (c *Cache) Unreached(at event.Position) event.Spans {
+	if listed := c.listedThrough(); c.asOf == 0 || max(listed.Term, c.list.Header.Edition.Term) < at.Term || !listed.Before(at) {
+		return nil
+	}
+	return after(event.Spans{at.Span()}.FromStart(), c.listedThrough()).Minus(c.read.Held.Whole)
 }
 
 // PatientsInUse lists the patients on the server's list, and those who may have come since it was made.

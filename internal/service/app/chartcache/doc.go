@@ -22,7 +22,7 @@
 //   - A chart that is not in use has a card for Find, for 30 days. The patient's name and chart stay for a day after their
 //     last use, or while an alert is open.
 //
-// Charts take a sixth of the phone's budget. When that is full, the app gives up charts that are not in use, then all but the
+// Charts take a sixth of the least budget. When that is full, the app gives up charts that are not in use, then all but the
 // newest 16 notes and vital signs of each chart, then other wards' summaries, and then the charts of patients who have left
 // with an open alert. What is left is kept even if it passes the budget. An app that is told that it is revoked erases it all.
 package chartcache

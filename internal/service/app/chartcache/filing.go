@@ -3,6 +3,7 @@ package chartcache
 import (
 	"encoding/hex"
 	"maps"
+	"reflect"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -158,26 +159,66 @@ func begins(kind string) bool {
 	return record.KindOf(kind) == record.KindRegister || record.KindOf(kind) == record.KindBloodReceive
 }
 
+// JustCare is a number of recent entries to ask for, which is too few to complete a chart that is owed.
+const JustCare = leastRecent / 2
+
 // FileChart files the server's answer about one entity.
 func (c *Cache) FileChart(chart phone.Chart, now int64) {
 	card := c.card(chart.Entity, now)
-	if chart.Recent > 0 || isUnit(chart.Entity) { // nothing of a unit's is left out
+	before := c.footingOf(chart.Entity)
+	if !isSummary(chart.Entity, chart.Recent) {
 		card.Depth = Full
-		card.Owed = card.Owed && isUnit(chart.Entity) && c.leavesBare(chart)
+		card.Owed = card.Owed && (chart.Recent == JustCare || isUnit(chart.Entity) && c.leavesBare(chart))
 	} else {
 		card.Depth = max(card.Depth, Brief)
 		card.Owed = true
 	}
-	for _, e := range slices.Concat(chart.Entries, chart.Seconds) {
-		c.file(card, &e)
+	entries := slices.Concat(chart.Entries, chart.Seconds)
+	for i := range entries {
+		if !card.Tally.Has(&entries[i], card.Entity) {
+			c.note(card, &entries[i])
+		}
 	}
-	card.Tally = card.Tally.With(chart.Tally)
+	card.Tally = card.Tally.With(chart.Tally) // first, since to count entries that have gaps between them is slow
+	if len(entries) > manyEntries {
+		delete(c.inventories, card.Entity)
+	}
+	first := card.Size == 0 && c.trays[card.Entity] == nil
+	for i := range entries {
+		c.file(card, &entries[i])
+	}
+	if first && len(entries) > 0 {
+		card.served = len(c.trays[card.Entity])
+	}
+	card.covered = card.covered.With(census.Tally{Held: chart.Stands})
 	card.Vouched = chart.Through
 	card.Order = chart.Order
 	c.read.Cleared = noted(c.read.Cleared, chart.Entity, chart.Cleared)
 	c.read.Sought = noted(c.read.Sought, chart.Entity, chart.Sought)
+	c.noteOmitted(chart)
 	c.settleClaim(card)
-	c.changed(chart.Entity, nil)
+	if len(entries) > 0 || !reflect.DeepEqual(before, c.footingOf(chart.Entity)) {
+		c.changed(chart.Entity, nil)
+	}
+}
+
+// With more than manyEntries in an answer, it is quicker to make the chart's inventory afresh.
+const manyEntries = 64
+
+// A footing is all that a fold may go by of a chart, but its entries. Most answers about an open chart change neither.
+type footing struct {
+	card                       Card
+	cleared, sought, omitted   event.Spans
+	behind, past, stillFailing bool
+}
+
+func (c *Cache) footingOf(entity event.Entity) footing {
+	card := c.Card(entity)
+	card.Vouched, card.covered = event.Position{}, census.Tally{}
+	return footing{
+		card: card, cleared: c.read.Cleared[entity], sought: c.read.Sought[entity], omitted: c.read.Omitted[entity],
+		behind: c.Behind(entity), past: c.MayHavePast(entity), stillFailing: c.Unreadable(entity) && !c.failures[entity].refetched,
+	}
 }
 
 // noted gives a map with one chart's positions replaced.
@@ -222,11 +263,13 @@ func (c *Cache) file(card *Card, e *event.Entry) {
 	c.trays[card.Entity] = kept.Append(tray)
 	c.space.trays += len(c.trays[card.Entity]) - len(tray)
 	c.changed(card.Entity, e)
+	c.addToInventory(card.Entity, e)
 }
 
 func (card *Card) count(e *event.Entry) {
-	card.Met = true
-	card.Tally = card.Tally.With(census.TallyOf(card.Entity, []event.Entry{*e}))
+	if card.Met = true; e.Position.Seq != 0 && !card.Tally.Has(e, card.Entity) {
+		card.Tally = card.Tally.With(census.TallyOf(card.Entity, []event.Entry{*e}))
+	}
 }
 
 // Reread gives a chart that is owed whatever the engine holds of it, for when there is no server. It does that once.

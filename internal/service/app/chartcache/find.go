@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -68,6 +69,19 @@ func (c *Cache) Find(text string) []Card {
 		delete(byBand, wanted)
 	}
 	return append(found, slices.SortedFunc(maps.Values(byBand), func(a, b Card) int { return cmp.Compare(a.Entity.Key, b.Entity.Key) })...)
+}
+
+// DonationsEnding gives the donation numbers that end in some digits, in order.
+func (c *Cache) DonationsEnding(digits string) (numbers []string) {
+	for entity := range c.cards {
+		if record.TypeOf(entity) == record.UnitType && c.hasRecords(entity) {
+			if number := blood.DonationOf(entity.Key); strings.HasSuffix(number, digits) {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 // betterCard chooses between the spellings of one wristband: the one with a name, and then the first in order.

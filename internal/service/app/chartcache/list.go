@@ -3,7 +3,6 @@ package chartcache
 import (
 	"slices"
 
-	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -14,11 +13,15 @@ func (c *Cache) List() (list *census.List, asOf int64) { return c.list, c.asOf }
 // Adopt goes by a newer list. It follows in full the charts that a ward needs, and the others briefly if there is room.
 func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 	for _, line := range c.list.Lines {
-		if card := c.cards[line.Entity]; card != nil && card.Tally.Lacks(line.Tally) == 0 {
+		if card := c.cards[line.Entity]; card != nil && card.Tally.Lacks(line.Tally) == 0 && !c.list.Early() {
 			card.Vouched = c.listedThrough() // it may be about to leave the list
 		}
 	}
-	c.allowFor(list.Header.Held.Minus(c.list.Header.Held).Minus(c.read.Held.Whole))
+	listed := c.Listed()
+	c.allowFor(list.Header.Held.Minus(listed).Minus(c.read.Held.Whole))
+	if c.read.Listed = nil; list.Early() {
+		c.read.Listed = listed
+	}
 	c.list = list
 	c.asOf = asOf
 	for _, line := range list.Lines {
@@ -29,7 +32,7 @@ func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 		}
 		switch {
 		case card.Depth == Full:
-		case Needs(ward, line) || isUnit(line.Entity):
+		case line.NeededBy(ward) || isUnit(line.Entity):
 			card.deepen(Full)
 			c.changed(line.Entity, nil)
 		case !c.Crowded():
@@ -38,9 +41,15 @@ func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 	}
 }
 
-// Needs reports whether a ward's screens depend on a chart. One that names no ward, as blood in stock does, is every ward's, and a phone of no ward serves them all.
-func Needs(ward string, line census.Line) bool {
-	return ward == "" || len(line.Wards) == 0 || slices.ContainsFunc(line.Wards, func(w string) bool { return stays.SameWard(w, ward) })
+// Listed is the positions that the server had when it made the list. After an early one, it has the last list's too.
+func (c *Cache) Listed() event.Spans { return c.read.Listed.Union(c.list.Header.Held) }
+
+// accounted is the positions that the list speaks for, whether or not the server had them back.
+func (c *Cache) accounted() event.Spans {
+	if !c.list.Early() {
+		return c.list.Header.Held
+	}
+	return c.Listed().Union(c.list.Judged())
 }
 
 // allowFor takes back what was vouched for beyond some positions that have not been read. It matters when a server
@@ -76,14 +85,14 @@ func (c *Cache) Behind(entity event.Entity) bool {
 		return card.Tally.Lacks(line.Tally) > 0
 	}
 	if card.Vouched.Term == 0 || card.Depth == Unfollowed && card.Met {
-		return len(c.list.Header.Held) > 0 // whatever was read of it may have been dropped
+		return len(c.accounted()) > 0 // whatever was read of it may have been dropped
 	}
-	return len(after(c.list.Header.Held, card.Vouched).Minus(c.read.Held.Whole)) > 0
+	return len(after(c.accounted(), card.Vouched).Minus(c.read.Held.Whole)) > 0
 }
 
 // MayHaveMissed reports whether the server may have had a patient, or a unit, of which the cache has no card.
 func (c *Cache) MayHaveMissed(like event.Entity) bool {
-	return c.asOf == 0 || len(c.list.Header.Held.Minus(*c.read.carded(like))) > 0
+	return c.asOf == 0 || c.list.Partial() || len(c.accounted().Minus(*c.read.carded(like))) > 0
 }
 
 func (p *progress) carded(like event.Entity) *event.Spans {
@@ -94,24 +103,25 @@ func (p *progress) carded(like event.Entity) *event.Spans {
 }
 
 // MayHavePast reports whether a chart is only taken to start where it does, as that of a patient who comes back would be.
+// An early list may take it to do so too.
 func (c *Cache) MayHavePast(entity event.Entity) bool {
 	_, listed := c.list.Find(entity)
 	vouched := c.Card(entity).Vouched
 	checked := func(e event.Entry) bool { return e.Position.Seq != 0 && !vouched.Before(e.Position) }
-	return !listed && c.MayHaveMissed(entity) && !slices.ContainsFunc(c.stamps(entity), checked)
+	return (!listed || c.list.Early()) && c.MayHaveMissed(entity) && !slices.ContainsFunc(c.stamps(entity), checked)
 }
 
 // Finished reports whether the server, knowing all that the cache has of an entity, left it off the list.
 func (c *Cache) Finished(entity event.Entity) bool {
 	_, listed := c.list.Find(entity)
-	news := func(e event.Entry) bool { return !c.list.Header.Held.Has(e.Position) }
-	return !listed && !slices.ContainsFunc(c.stamps(entity), news) && !c.Unreadable(entity)
+	news := func(e event.Entry) bool { return !c.list.Judged().Has(e.Position) }
+	return !listed && !c.list.Partial() && !slices.ContainsFunc(c.stamps(entity), news) && !c.Unreadable(entity)
 }
 
 // HasLeft reports whether the list shows that a patient has left the ward on their card, though no record here may.
 func (c *Cache) HasLeft(entity event.Entity) bool {
 	card := c.Card(entity)
-	return card.Ward != "" && c.list.Header.Held.Has(card.Placed) && c.Behind(entity) && c.Finished(entity)
+	return card.Ward != "" && c.list.Judged().Has(card.Placed) && c.Behind(entity) && c.Finished(entity)
 }
 
 // Exclude keeps some positions out of every chart. They are not stored, and no chart is reported as changed.

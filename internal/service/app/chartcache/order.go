@@ -48,6 +48,8 @@ func noteMoves(served []event.Entry, order []event.Position) {
 			rank = max(rank, uint64(max(served[i].Time, 0)))
 			served[i].Moved = &event.Place{Position: at, Rank: rank}
 			rank++
+		} else if _, noted := served[i].Overtaken(); noted { // later entries have shown the note to be wrong
+			served[i].Moved = nil
 		}
 	}
 }
@@ -77,12 +79,13 @@ func (c *Cache) Overtaken(chains []event.Entity) (last event.Position) {
 		return last
 	}
 	firsts := c.firstOfEachBoot(chains)
-	for _, e := range waited {
+	for _, e := range slices.Backward(waited) { // the newest that was overtaken spares a look at all the others
 		overtook := func(first *event.Entry) bool {
 			return first.ID.Boot != e.ID.Boot && first.Position.Before(e.Position) &&
 				(e.Time < first.Time || e.Time < (first.Stamped+1)*1000 && first.Stamped < e.Stamped)
 		}
-		if last.Before(e.Position) && (slices.ContainsFunc(firsts[e.ID.Phone], overtook) || c.mayBePulled(e, chains)) {
+		_, noted := e.Overtaken()
+		if last.Before(e.Position) && (noted || slices.ContainsFunc(firsts[e.ID.Phone], overtook) || c.mayBePulled(e, chains)) {
 			last = e.Position
 		}
 	}

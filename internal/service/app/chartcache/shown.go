@@ -1,6 +1,8 @@
 package chartcache
 
 import (
+	"slices"
+
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
@@ -10,7 +12,7 @@ import (
 func (c *Cache) Shown(entity event.Entity) (shown event.Spans) {
 	var last, lastNumber event.Position
 	newest := map[event.Position]event.Position{} // the position of each term's last entry, by its number
-	for _, e := range c.stamps(entity) {
+	for _, e := range c.withoutEndedOrders(entity, slices.Clone(c.stamps(entity))) {
 		if e.Position.Seq == 0 || e.Body == nil {
 			continue
 		}

@@ -63,6 +63,9 @@ func (c *Cache) resize(card *Card, size int) {
 func (c *Cache) emptyTray(entity event.Entity) {
 	c.space.trays -= len(c.trays[entity])
 	delete(c.trays, entity)
+	if card := c.cards[entity]; card != nil {
+		card.served = 0
+	}
 }
 
 // Bytes is about what the cache takes in its store.
@@ -163,7 +166,7 @@ func (c *Cache) tidy(card *Card, now int64, needed bool) {
 	case !needed && card.Depth == Full && record.TypeOf(card.Entity) == record.PatientType && listed:
 		card.Depth = Brief
 		c.compact(card)
-	case card.Unpacked || card.Size > card.Compacted*3/2+slack || card.Size == 0 && len(c.trays[card.Entity]) > 4*slack:
+	case card.Unpacked || card.Size > card.Compacted*3/2+slack || card.Size == 0 && len(c.trays[card.Entity])-card.served > 4*slack:
 		c.compact(card)
 	default:
 		c.Flush(card.Entity)
@@ -187,14 +190,20 @@ func (c *Cache) compact(card *Card) {
 		}
 	}
 	var canonical []byte
+	var dropped []event.Entry
 	for _, e := range c.stamps(card.Entity) {
-		if !unneeded[e.ID] {
+		if unneeded[e.ID] {
+			dropped = append(dropped, e)
+		} else {
 			canonical = e.Append(canonical)
 		}
 	}
+	if isSummary(card.Entity, recent) {
+		c.noteDropped(card.Entity, dropped)
+	}
 	card.Owed = card.Owed || card.Depth == Brief && len(unneeded) > 0
 	c.put(card, [][]byte{pack.Deflate(canonical)})
-	c.decoded.drop(card.Entity)
+	c.forgetRead(card.Entity)
 }
 
 // compactIfGrown takes back the slack that tidy allows a chart, for when there is no room for it.
@@ -218,7 +227,7 @@ func (c *Cache) makeBare(card *Card) {
 		card.Depth = Brief
 		card.Owed = true
 		c.put(card, [][]byte{pack.Deflate(canonical)})
-		c.decoded.drop(card.Entity)
+		c.forgetRead(card.Entity)
 	}
 }
 
@@ -245,13 +254,13 @@ func (c *Cache) unfollow(card *Card) {
 	c.resize(card, 0)
 	c.charts.changes[chartKey(card.Entity)] = nil
 	delete(c.failures, card.Entity)
-	c.decoded.drop(card.Entity)
+	c.forgetRead(card.Entity)
 	c.emptyTray(card.Entity)
 	delete(c.again.entities, card.Entity)
 	delete(c.read.Cleared, card.Entity)
 	delete(c.read.Sought, card.Entity)
+	delete(c.read.Omitted, card.Entity)
 	delete(c.read.Posted, card.Entity)
-	delete(c.filedIDs, card.Entity)
 }
 
 func (c *Cache) forget(card *Card) {

@@ -40,7 +40,7 @@ func (c *Cache) Retry() {
 
 // Read is History for a fold whose result is kept. It fails where History would give only the end of a chart.
 func (c *Cache) Read(entity event.Entity) ([]event.Entry, error) {
-	history := c.History(entity)
+	history := c.ToFold(entity)
 	if f := c.failures[entity]; f.err != nil && !f.refetched {
 		return nil, f.err
 	}

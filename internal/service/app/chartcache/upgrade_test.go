@@ -5,6 +5,8 @@ import (
 
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -27,5 +29,17 @@ func TestACacheThatDidNotNoteWhomItHadMetFindsThatOut(t *testing.T) {
 			t.Errorf("with the pages from %d, it may have missed someone: %v; the dropped card is %+v", held, c.MayHaveMissed(ours), c.Card(away))
 		}
 		want(t, c, ours, chartOf(ours))
+	}
+}
+
+func TestTheSilencesThatRelease080StoredAreKept(t *testing.T) {
+	stored := map[string]any{"AsOf": 5, "Silences": []any{[]any{7, "A", 10, 20, ours, []byte{1, 2, 3, 4}}}}
+	c := open(memstore.New())
+	if err := pack.DecodeStored(pack.Encode(stored), c.read.Assurance); err != nil {
+		t.Fatal(err)
+	}
+	want := silence.Silence{Phone: 7, Ward: "A", Knew: 10, Until: 20, Held: ours}
+	if got := c.Assurance().Silences; len(got) != 1 || got[0] != want {
+		t.Errorf("they are %+v", got)
 	}
 }

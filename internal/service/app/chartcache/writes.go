@@ -71,7 +71,7 @@ func (c *Cache) CopyOf(id event.ID) (found event.Entry) {
 			continue
 		}
 		found = stamps[i]
-		if mayBeBare := isUnit(entity) && c.Card(entity).Owed; found.Body != nil && !mayBeBare {
+		if mayBeBare := isUnit(entity) && c.Card(entity).Owed; found.Body != nil && !mayBeBare && found.CheckBlob() == nil {
 			return found
 		}
 		found.Body = nil

@@ -33,6 +33,7 @@
 //   - `screen on`, `screen off`: At the start, and at each change. `off` means dark or locked, and is assumed until the shell
 //     says.
 //   - `charging yes`, `charging no`: Likewise. `no` is assumed.
+//   - `battery low`, `battery fine`: Likewise. It is low at a fifth or less, and `fine` is assumed.
 //   - `network INDEX ADDRESS/BITS...`: At the start, and whenever the Wi-Fi or its addresses change: the interface's index and
 //     its addresses, as in `network 31 192.168.1.57/24`.
 //   - `network none`: There is no Wi-Fi. This is assumed.

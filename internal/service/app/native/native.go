@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/folder"
@@ -26,6 +26,7 @@ type Config struct {
 	Zone       string        // the name of the device's time zone
 	Servers    []string      // addresses to try as well as those that the phone knows
 	SyncPeriod time.Duration // by default, the engine's
+	Budget     int64         // the bytes that the records may take; by default that follows the free storage
 	Powered    bool          // the device is always on
 	NoMDNS     bool
 	NoHub      bool   // like a browser, it dials other phones and does not listen for them

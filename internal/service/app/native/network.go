@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/discovery"
 	"lifeboat/internal/host/nearby"
 	"lifeboat/internal/host/phonehost"

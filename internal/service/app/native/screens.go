@@ -12,12 +12,13 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/host/link"
 	"lifeboat/internal/service/app/about"
+	"lifeboat/internal/service/referral"
 	"lifeboat/web"
 )
 
 const (
-	// largestCall leaves room for a camera's frame, which the scanner sends whole.
-	largestCall     = 32 << 20
+	// largestCall leaves room for the largest referral, in base 64.
+	largestCall     = referral.MostBytes/3*4 + 1<<20
 	largestSettings = 1 << 20
 	largestAnswer   = 1 << 20 // of a server
 	serverPatience  = 15 * time.Second

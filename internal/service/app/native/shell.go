@@ -15,7 +15,7 @@ import (
 	"strings"
 	"sync"
 
-	"lifeboat/internal/core/quiet"
+	"lifeboat/internal/core/phone/quiet"
 	"lifeboat/internal/host/lan"
 )
 
@@ -82,6 +82,8 @@ func (s *Shell) take(line string) error {
 		s.device.InUse = rest == "on"
 	case line == "charging yes", line == "charging no":
 		s.device.Charging = rest == "yes"
+	case line == "battery low", line == "battery fine":
+		s.device.BatteryLow = rest == "low"
 	case line == "alarm":
 		s.news = true
 	case subject == "network" && rest != s.network:

@@ -47,7 +47,7 @@ func openSite(cfg Config, name string) (_ *site, err error) {
 	if name != firstStore {
 		s.dir = filepath.Join(cfg.Dir, "sites", name)
 	}
-	options := diskstore.Options{Budget: phone.DefaultBudget, Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable}
+	options := diskstore.Options{Revertible: phone.Revertible, Vital: phone.Vital, Spillable: phone.Spillable}
 	s.records, err = folder.OpenPhoneWith(keysOf(s.dir, cfg.Shell), s.dir, options)
 	if cfg.Shell != nil && (errors.Is(err, folder.ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey)) { // there is no backup to put back
 		return nil, errors.New("the records cannot be read with this device's key. Restart the phone and, if that does not help, take it to the operator")
@@ -58,12 +58,25 @@ func openSite(cfg Config, name string) (_ *site, err error) {
 	s.app, err = app.Open(app.Config{
 		Store: s.records, Cache: cache, Shred: shred, Dial: link.Dialer{}.Dial, Zone: cfg.Zone, Clock: deviceClock(),
 		SyncPeriod: cfg.SyncPeriod, CopiedWhileRunning: folder.CopiedWhileRunning(s.dir), StartHost: s.startHost,
+		Allowance: func() int64 { return s.records.FollowSpace(s.dir, s.budgetFor) }, Reserve: s.reserve(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.records.Close(), s.closeCharts())
 	}
 	s.noteStopped = folder.NoteRunning(s.dir)
 	return s, nil
+}
+
+// reserve is nil if a budget has been set, which stands whatever the storage does.
+func (s *site) reserve() func(bytes int64) error {
+	if s.cfg.Budget != 0 {
+		return nil
+	}
+	return folder.ReserveIn(s.dir)
+}
+
+func (s *site) budgetFor(used, free int64) int64 {
+	return cmp.Or(s.cfg.Budget, phone.BudgetFor(used, free))
 }
 
 // call runs one of a screen's requests.

@@ -8,7 +8,7 @@ import android.content.IntentFilter;
 import android.os.BatteryManager;
 import android.os.PowerManager;
 
-/** Reports whether the phone is in use, and whether it is plugged in. Only Android can send these broadcasts. */
+/** Reports whether the phone is in use, plugged in, or low on battery. Only Android can send these broadcasts. */
 final class DeviceState extends BroadcastReceiver {
   private final EngineService service;
 
@@ -26,6 +26,8 @@ final class DeviceState extends BroadcastReceiver {
   public void onReceive(Context context, Intent intent) {
     if (Intent.ACTION_BATTERY_CHANGED.equals(intent.getAction())) {
       service.report("charging", intent.getIntExtra(BatteryManager.EXTRA_PLUGGED, 0) != 0 ? "yes" : "no");
+      int level = intent.getIntExtra(BatteryManager.EXTRA_LEVEL, 100);
+      service.report("battery", 5 * level <= intent.getIntExtra(BatteryManager.EXTRA_SCALE, 100) ? "low" : "fine");
     }
     boolean lit = context.getSystemService(PowerManager.class).isInteractive();
     boolean locked = context.getSystemService(KeyguardManager.class).isKeyguardLocked();

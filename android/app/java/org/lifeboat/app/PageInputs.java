@@ -69,8 +69,10 @@ final class PageInputs extends WebChromeClient {
     }
     scanner = null;
     if (photo != null && allowed) {
-      // For this action, Android lets the camera app write to the address in EXTRA_OUTPUT.
-      activity.launch(new Intent(MediaStore.ACTION_IMAGE_CAPTURE).putExtra(MediaStore.EXTRA_OUTPUT, PhotoProvider.URI), MainActivity.CAMERA);
+      // Android 18 no longer lets the camera app write to the address in EXTRA_OUTPUT unless these flags say so.
+      Intent capture = new Intent(MediaStore.ACTION_IMAGE_CAPTURE).putExtra(MediaStore.EXTRA_OUTPUT, PhotoProvider.URI);
+      capture.addFlags(Intent.FLAG_GRANT_READ_URI_PERMISSION | Intent.FLAG_GRANT_WRITE_URI_PERMISSION);
+      activity.launch(capture, MainActivity.CAMERA);
     } else if (photo != null) {
       onPhoto(false);
     }

@@ -1,0 +1,226 @@
+package live
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/wire"
+)
+
+const (
+	// Wi-Fi charges for each turn on the air, however little it carries. So a relay sends each subscriber a batch only once in
+	// a period, which grows with their number. Each period runs from that subscriber's last batch, so their turns are spread out.
+	periodPerPeer = 10 * time.Millisecond
+	// LongestTurn is the longest period.
+	LongestTurn = 1300 * time.Millisecond
+	// Another hub's members wait for its period too, so hubs pass posts to each other sooner.
+	hubPeriod = 150 * time.Millisecond
+
+	// A batch has about so many bytes of news, and so many of a backlog, before it is packed.
+	freshBytes   = 32 << 10
+	backlogBytes = 12 << 10
+	// Copies wait behind a batch on the same link. So while air is short, it may have only so many of each. So does the first of a
+	// member's backlog, for which no window has made room.
+	smallBatchBytes = 3 << 10
+)
+
+// sendBatches sends each peer what is due. One that has been served goes to the back of the line.
+func (v *View) sendBatches() {
+	v.measureWindow()
+	var served []*peer
+	for _, p := range v.peers {
+		v.acknowledge(p)
+		if v.callsDue(p, v.callPeriod()) {
+			v.sendCalls(p)
+			p.feed.goNow(v.time.Now)
+		}
+		if p.served = v.serve(p); p.served {
+			served = append(served, p)
+		}
+	}
+	if len(served) > 0 {
+		v.peers = append(slices.DeleteFunc(v.peers, func(p *peer) bool { return p.served }), served...)
+	}
+}
+
+// serve reports whether it sent a batch for which the window had room.
+func (v *View) serve(p *peer) bool {
+	f := &p.feed
+	if !f.owesAnswer && !f.owesWord() && !f.waiting() || v.lapsed(p) && !f.owesAnswer || v.holdsBack(p) {
+		return false
+	}
+	if f.slotAt == 0 {
+		f.slotAt = v.nextSlot(p)
+	}
+	due := v.time.Now >= f.slotAt
+	withNews := v.hasRoomForNews(p)
+	withBacklog := f.hasBacklog() && !f.flight.awaited && (f.urgent && withNews || v.hasRoomForBacklog())
+	hasNews := len(f.fresh)+len(f.cut) > 0 || f.owesWord() && v.current(p) || f.owesAnswer
+	answers := f.owesAnswer && (f.hurried || !v.hub || v.quiet() || !withNews)
+	if !answers && (!due || !hasNews || !withNews) && (!withBacklog || !due && (!f.pulled || !f.hasItems() && !v.quiet())) {
+		return false
+	}
+	var posts []post.Post
+	if withNews || withBacklog || v.calls.relayed.Has(p) { // a form is waiting for the last
+		posts = f.takeFresh(v.batchRoom(freshBytes))
+	}
+	if v.callsDue(p, v.callPeriod()/2) {
+		v.sendCalls(p)
+	}
+	v.sendTableWithAnswer(p)
+	v.sendBatch(p, posts, withBacklog)
+	return withNews || withBacklog
+}
+
+// ShareTurn says that something else is about to be sent on a link. A batch that has waited for half its period goes with
+// that, and so needs no turn of its own.
+func (v *View) ShareTurn(l Link) {
+	for _, p := range v.peers {
+		if p.Link == l && v.time.Now-p.feed.sentAt > LongestTurn/2 {
+			p.feed.goNow(v.time.Now)
+		}
+	}
+}
+
+// goNow makes any news or answer due.
+func (f *feed) goNow(now time.Duration) {
+	if len(f.fresh) > 0 || f.owesAnswer {
+		f.slotAt = now
+	}
+}
+
+// nextSlot is when a peer's next turn comes. An author's own posts wait for none.
+func (v *View) nextSlot(p *peer) time.Duration {
+	if !v.hub {
+		return v.time.Now
+	}
+	period := min(time.Duration(len(v.peers))*periodPerPeer, LongestTurn)
+	if p.feed.all {
+		period = min(period, hubPeriod)
+	}
+	if period < hubPeriod { // with so few peers, turns are not worth saving
+		return v.time.Now
+	}
+	return v.time.Now + period - (v.time.Now-p.feed.sentAt)%period
+}
+
+func (v *View) skipping() bool { return v.Shortcuts.Skipping != nil && v.Shortcuts.Skipping() }
+
+// current reports whether word of who has been heard would overtake no post. A subscriber allows for the topics that it is
+// still catching up on. A hub answers for every topic, so it must have them all first.
+func (v *View) current(p *peer) bool {
+	f := &p.feed
+	return len(f.fresh)+len(f.late)+len(f.cut) == 0 && (!f.all || len(f.backlogs) == 0)
+}
+
+// sendBatch sends some new posts, and whatever else the peer is owed.
+func (v *View) sendBatch(p *peer, posts []post.Post, withBacklog bool) {
+	f := &p.feed
+	news := &wire.PostsNews{Fetch: f.fetch, Unknown: !f.started && f.read != 0}
+	f.fetch = nil
+	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged()}
+	if withBacklog {
+		room := v.batchRoom(backlogBytes)
+		if !v.hub && !f.pulled {
+			room = smallBatchBytes
+		}
+		posts = f.takeBacklog(posts, room)
+	}
+	news.Done = f.takeDone(&v.pool)
+	batch.CaughtUp = len(f.backlogs) == 0 && len(f.cut) <= wire.MaxTopics
+	news.Cut = f.takeCut()
+	batch.Signatures, batch.Packed = p.out.posts.Pack(posts)
+	if v.onServer && !f.all { // a phone takes its server's word, and passes none of these on
+		batch.Signatures = nil
+	}
+	if withBacklog {
+		f.pulled, f.urgent = false, false
+	}
+	if f.owesYours {
+		news.Yours, news.Searched = new(v.reportOn(p.Phone)), v.outside.searched
+	}
+	if batch.Current = v.current(p); batch.Current && f.owesWord() {
+		news.Unposted = v.Unposted()
+		v.addOutside(p, news)
+		news.Heard, news.Echo = v.heardFor(p), (v.clock + p.offset).Milliseconds()
+		f.owesHeard, f.owesOutside, f.owesHeardOf = false, false, nil
+	}
+	if len(news.Done)+len(news.Cut)+len(news.Fetch)+len(news.Heard)+len(news.Outside)+len(news.Searched) > 0 || news.Yours != nil || news.Unposted.Seq != 0 || news.Unknown {
+		batch.News = p.out.packNews(*news)
+	}
+	if f.owesYours && len(f.topics) == 0 {
+		v.count(f, topicsBytes)
+	}
+	if len(posts) > 0 || v.hub && (v.shortOfAir || f.owesYours) {
+		batch.Ack = v.charge(f, len(batch.Signatures)+len(batch.Packed)+len(batch.News), p.calls.sentAt == v.time.Now, withBacklog && f.hasBacklog())
+	}
+	f.owesAnswer, f.owesYours, f.hurried = false, false, false
+	if len(f.fresh) == 0 { // posts that the window has held back stay due
+		f.slotAt, f.sentAt = 0, v.time.Now
+	}
+	v.cfg.Send(p.Link, batch)
+}
+
+func (v *View) batchRoom(usual int) int {
+	if v.shortOfAir && !v.hub {
+		return smallBatchBytes
+	}
+	return min(usual, max(smallBatchBytes, v.windowSize()/5))
+}
+
+// takeFresh gives a batch's worth of a peer's news. The rest counts as late.
+func (f *feed) takeFresh(room int) []post.Post {
+	posts, overflow, _ := takePosts(nil, f.fresh, room)
+	f.fresh, f.late = nil, append(f.late, overflow...)
+	return posts
+}
+
+// takePosts adds items to a batch while it has room. It returns the items and the room that are left.
+func takePosts(posts []post.Post, items []*Item, room int) ([]post.Post, []*Item, int) {
+	for ; len(items) > 0 && room > 0; items = items[1:] {
+		posts = append(posts, items[0].post)
+		room -= len(items[0].post)
+		items[0] = nil
+	}
+	return posts, items, room
+}
+
+// takeBacklog adds one batch's worth of the late posts and the backlogs. Late posts go first unless staff are waiting for a chart.
+func (f *feed) takeBacklog(posts []post.Post, room int) []post.Post {
+	if !f.urgent {
+		posts, f.late, room = takePosts(posts, f.late, room)
+	}
+	for i := 0; i < len(f.backlogs) && room > 0; i++ {
+		posts, f.backlogs[i].items, room = takePosts(posts, f.backlogs[i].items, room)
+	}
+	posts, f.late, _ = takePosts(posts, f.late, room)
+	return posts
+}
+
+// takeDone removes the backlogs that have all been sent, and returns their topics.
+func (f *feed) takeDone(p *pool) (done []post.Topic) {
+	f.backlogs = slices.DeleteFunc(f.backlogs, func(b backlog) bool {
+		if len(b.items) > 0 || max(len(done), len(f.cut)) >= wire.MaxTopics {
+			return false
+		}
+		if p.isCut(b.topic) {
+			f.noteCut(b.topic)
+		}
+		if !b.quiet {
+			done = append(done, b.topic)
+		}
+		return true
+	})
+	return done
+}
+
+func (f *feed) takeCut() []post.Topic {
+	cut := slices.Sorted(maps.Keys(f.cut))
+	cut = cut[:min(len(cut), wire.MaxTopics)]
+	for _, topic := range cut {
+		delete(f.cut, topic)
+	}
+	return cut
+}

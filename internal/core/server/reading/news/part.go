@@ -1,0 +1,112 @@
+package news
+
+import (
+	"slices"
+	"sync"
+
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// A body longer than longestBody is left out, and so is every entry after a part has partBytes.
+const (
+	longestBody = 32 << 10
+	partBytes   = 4 << 20
+)
+
+// A part is one ward's entries in one stretch of a page: all of them, or only its care. Nothing changes it once it is made.
+type part struct {
+	coded   func() []wire.Batch
+	care    []byte // canonical entries; empty if the part has everything
+	outline wire.Outline
+}
+
+func newPart(entries []event.Entry, from Source, k key) *part {
+	var p part
+	var charts outliner
+	var all []event.Entry
+	authors := map[event.PhoneID]bool{}
+	bytes := 0
+	for i := range entries {
+		e := &entries[i]
+		if e.Body == nil || len(e.Body) > longestBody || bytes > partBytes {
+			continue
+		}
+		var ours, care bool
+		for _, entity := range e.Entities {
+			if line, listed := from.List.Find(entity); !listed || !line.NeededBy(k.ward) {
+				continue
+			}
+			ours = true
+			o := charts.of(entity)
+			o.Numbers = o.Numbers.Extend(census.Number(e, entity).Span())
+			if !k.everything && !from.Care.Lapses(entity, e.Kind) {
+				care = true
+				o.Care += wire.CareMark(&e.Event)
+			}
+		}
+		switch {
+		case care:
+			p.care = e.Append(p.care)
+			bytes = len(p.care)
+			authors[e.ID.Phone] = true
+		case ours && k.everything:
+			all = append(all, *e)
+			bytes += len(e.Body)
+		}
+	}
+	if k.everything {
+		batches := batchOf(all)
+		return &part{coded: func() []wire.Batch { return batches }}
+	}
+	p.outline = wire.Outline{Charts: charts.outlines, Writes: writesBy(authors, entries)}
+	p.coded = sync.OnceValue(func() []wire.Batch { return batchOf(p.careEntries()) })
+	return &p
+}
+
+// writesBy names all the entries of some phones, which is a range for each. The API's records are never posts.
+func writesBy(authors map[event.PhoneID]bool, entries []event.Entry) (writes stretch.Ranges) {
+	for i := range entries {
+		if id := entries[i].ID; id.Phone != 0 && authors[id.Phone] {
+			writes.Add(id)
+		}
+	}
+	return writes
+}
+
+func (p *part) careEntries() []event.Entry {
+	entries, _ := event.ReadEntries(nil, p.care) // they never leave memory
+	return entries
+}
+
+func (p *part) careOf(charts []event.Entity) []wire.Batch {
+	wanted := func(entity event.Entity) bool { return slices.Contains(charts, entity) }
+	return batchOf(slices.DeleteFunc(p.careEntries(), func(e event.Entry) bool { return !slices.ContainsFunc(e.Entities, wanted) }))
+}
+
+func batchOf(entries []event.Entry) []wire.Batch {
+	if len(entries) == 0 {
+		return nil
+	}
+	return []wire.Batch{wire.NewBatch(entries)}
+}
+
+// An outliner gathers an outline for each chart, in the order that they are met.
+type outliner struct {
+	outlines []wire.ChartOutline
+	index    map[event.Entity]int
+}
+
+func (o *outliner) of(entity event.Entity) *wire.ChartOutline {
+	i, met := o.index[entity]
+	if !met {
+		if o.index == nil {
+			o.index = map[event.Entity]int{}
+		}
+		i, o.index[entity] = len(o.outlines), len(o.outlines)
+		o.outlines = append(o.outlines, wire.ChartOutline{Entity: entity})
+	}
+	return &o.outlines[i]
+}

@@ -1,0 +1,48 @@
+package report
+
+import (
+	"fmt"
+
+	"lifeboat/internal/format/directory"
+	"lifeboat/internal/model/event"
+)
+
+// Cleared is the written-off positions that can hide no entry of a chart, under any spelling of its key. Either an index
+// names their entries, or the directory, which lists the chart under its kinship, shows that they are other charts',
+// or they have been imported as new.
+func (s *Snapshot) Cleared(entity, kinship event.Entity) event.Spans {
+	unnamed := s.writtenOff.Minus(s.known)
+	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
+	return s.writtenOff.Minus(its.LessReturned(s.Returned()))
+}
+
+// Sought is the positions that may hide an entry of a chart, and that no index names, no reachable phone has and nobody has
+// written off. It is empty while the site is rebuilding, since they may be on their way. Each position that follows
+// a former site's last gap is among them always.
+func (s *Snapshot) Sought(entity, kinship event.Entity) event.Spans {
+	unnamed := s.sought()
+	if len(unnamed) == 0 {
+		return s.afterFormerGaps
+	}
+	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
+	return its.LessReturned(s.Returned()).Minus(s.writtenOff).Union(s.afterFormerGaps)
+}
+
+func (s *Snapshot) sought() event.Spans {
+	if s.standing.State != Gaps {
+		return nil
+	}
+	return s.extent.Minus(s.known).Minus(s.writtenOff)
+}
+
+// Losses changes whenever WrittenOff, Cleared, Sought or BlindSpells may.
+func (s *Snapshot) Losses() string {
+	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
+	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
+		unnamed.LessReturned(s.Returned()), s.afterFormerGaps, s.BlindSpells())
+}
+
+// Gaps is the positions whose events are not in the history: this site's, and those of the sites that it has imported.
+func (s *Snapshot) Gaps() (own, former event.Spans) {
+	return s.Lacks(s.extent).Minus(s.Returned()), s.formerGaps
+}

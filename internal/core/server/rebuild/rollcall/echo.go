@@ -1,0 +1,58 @@
+package rollcall
+
+import (
+	"time"
+
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/format/wire"
+)
+
+// When a message arrives says nothing of when it left, since its path may have become slow. But a phone that has had
+// a message of the server's for some time is speaking at least that long after the message was sent.
+
+const (
+	freshEchoEvery = 5 * time.Second
+	// A phone's clock is taken to run fast by at most one part in so many.
+	mostDrift = 1000
+)
+
+// echoes is one session's, by the monotonic clock.
+type echoes struct {
+	welcomed time.Duration // when it was welcomed to the term
+	sent     time.Duration // when it was last sent one
+	emptyAt  time.Duration // it has sent every write that it made before then
+}
+
+// Echoed takes an echo from a phone that has reported in the open term. It returns a fresh one, if that is due.
+func (r *RollCall) Echoed(c *clients.Session, m *wire.Echo) *wire.Echo {
+	now := r.clock.Now.Mono
+	e := &r.sessions.Of(c).echoes
+	since := (now - e.welcomed).Milliseconds()
+	held := max(min(m.Held, since), 0)
+	at := min(max(min(m.Sent, since), 0)+held-held/mostDrift, since)
+	e.emptyAt = max(e.emptyAt, e.welcomed+time.Duration(at)*time.Millisecond)
+	if now-e.sent < freshEchoEvery {
+		return nil
+	}
+	e.sent = now
+	return &wire.Echo{Sent: since}
+}
+
+// vouch notes that every write which a phone made before some time has been stamped.
+func (r *RollCall) vouch(h *clients.Client, at time.Duration) {
+	vouched := r.vouched.Of(h)
+	*vouched = max(*vouched, at)
+}
+
+// EmptyAt is when a phone last had no write to hand over, in Unix milliseconds, or zero. No delay makes it late.
+func (r *RollCall) EmptyAt(h *clients.Client) int64 {
+	if h.Current.Wall == 0 {
+		return 0
+	}
+	return r.vouchedAt(h)
+}
+
+// vouchedAt is currentAt, less the time that the phone's word may have spent on its path. That is no silence.
+func (r *RollCall) vouchedAt(h *clients.Client) int64 {
+	return r.currentAt(h) - max(h.Current.Mono-*r.vouched.Of(h), 0).Milliseconds()
+}

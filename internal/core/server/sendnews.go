@@ -1,0 +1,33 @@
+package server
+
+import (
+	"fmt"
+
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/reading/charts"
+	"lifeboat/internal/core/server/reading/news"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/wire"
+)
+
+// onAskNews always answers a phone that waits for each answer before it asks again.
+func (s *Server) onAskNews(c *session, m *wire.AskNews) error {
+	if m.Detail > wire.Everything || len(m.Charts) > wire.MaxChartsAsked {
+		return fmt.Errorf("a request for news in detail %d, of %d charts", m.Detail, len(m.Charts))
+	}
+	lane := delivery.Completing
+	if m.Urgent {
+		lane = delivery.Listing
+	}
+	if !c.Fenced || s.air.lanes.Undelivered(c, lane) > charts.MaxQueued {
+		return nil
+	}
+	list, ok := s.reads.lister.Newest()
+	if !ok {
+		list = &census.List{}
+	}
+	from := news.Source{Term: s.history.Term(), List: list, Care: s.cfg.Care, Reader: s.ledger.Reader}
+	answer := s.reads.news.Answer(s.now.Mono, from, c.Client.Member.Ward, m)
+	s.air.lanes.Add(c, lane, delivery.Message{Build: func() (wire.Message, error) { return answer(), nil }})
+	return nil
+}

@@ -1,0 +1,103 @@
+// Package siteforms keeps a site's own forms in its settings, so that they reach every phone and outlive the server.
+//
+// Each version of a form is compressed into a setting of its own: form/ID/1, form/ID/2, and so on. The last is in force.
+// The package does not look inside a form. Package questionnaire does, on the server, and the app's screens draw it.
+//
+// Invariants:
+//   - A version is never replaced, and two servers that each change a different form lose neither.
+//   - Together they take about Budget bytes at most.
+package siteforms
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/pack"
+)
+
+// Prefix begins the name of each form's setting.
+const Prefix = "form/"
+
+// Budget is room for about a hundred versions of a form of ten questions. It is small because every phone keeps the whole
+// roster, and sends it to a new server before anything else.
+const Budget = 64 << 10
+
+// Largest is the most bytes that one form has before it is compressed.
+const Largest = 256 << 10
+
+// A Shelf is what Roster.SettingsUnder gives for the Prefix.
+type Shelf map[string]string
+
+// A Version is one form as it was at some time.
+type Version struct {
+	ID     string
+	Number int // counts the changes to that form, from 1
+	JSON   json.RawMessage
+}
+
+// Versions gives every one that can be read, by form and then from the oldest.
+func (s Shelf) Versions() (all []Version) {
+	for name, value := range s {
+		packed, _ := base64.StdEncoding.DecodeString(value) // if that fails, so does the next line
+		if plain, err := pack.Inflate(packed, Largest); err == nil && json.Valid(plain) {
+			id, number := readName(name)
+			all = append(all, Version{ID: id, Number: number, JSON: plain})
+		}
+	}
+	slices.SortFunc(all, func(a, b Version) int { return cmp.Or(strings.Compare(a.ID, b.ID), a.Number-b.Number) })
+	return all
+}
+
+func readName(name string) (id string, number int) {
+	id, digits, _ := strings.Cut(name, "/")
+	number, _ = strconv.Atoi(digits)
+	return id, number
+}
+
+// Last is the number of a form's last version, or zero if it has none.
+func (s Shelf) Last(form string) (last int) {
+	for name := range s {
+		if id, number := readName(name); id == form {
+			last = max(last, number)
+		}
+	}
+	return last
+}
+
+// Latest gives the last version of each form.
+func (s Shelf) Latest() []json.RawMessage {
+	inForce := Shelf{}
+	for name, value := range s {
+		if id, number := readName(name); number == s.Last(id) {
+			inForce[name] = value
+		}
+	}
+	latest := []json.RawMessage{}
+	for _, v := range inForce.Versions() {
+		latest = append(latest, v.JSON)
+	}
+	return latest
+}
+
+// Size is how many bytes all the versions take.
+func (s Shelf) Size() (bytes int) {
+	for _, value := range s {
+		bytes += len(value)
+	}
+	return bytes
+}
+
+// Setting gives the one that stores a version.
+func (v Version) Setting() (roster.Setting, error) {
+	value := base64.StdEncoding.EncodeToString(pack.Deflate(v.JSON))
+	if len(v.JSON) > Largest || len(value) > roster.MaxSetting {
+		return roster.Setting{}, fmt.Errorf("the form %s is too long; divide it in two", v.ID)
+	}
+	return roster.Setting{Name: Prefix + v.ID + "/" + strconv.Itoa(v.Number), Value: value}, nil
+}

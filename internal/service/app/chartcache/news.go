@@ -1,0 +1,95 @@
+package chartcache
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/stretch"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+// This file takes the server's news of the ward's charts. Care comes first, so for a while a chart can be behind and yet
+// have every dose.
+
+// FileNews files entries that the server has picked for this ward. Where ours is true of a chart, that is followed in full.
+func (c *Cache) FileNews(entries []event.Entry, now int64, ours func(event.Entity) bool) {
+	for i := range entries {
+		e := &entries[i]
+		for _, entity := range e.Entities {
+			if ours(entity) || c.Card(entity).Depth != Unfollowed {
+				c.meet(c.card(entity, now), e, func() bool { return ours(entity) })
+			}
+		}
+	}
+}
+
+// NoteCareCame follows the filing of all the care that an outline speaks for.
+func (c *Cache) NoteCareCame(outline wire.Outline) {
+	for _, o := range outline.Charts {
+		c.cover(o)
+	}
+}
+
+// Compare notes each chart that has just the care that an outline speaks for, whether that is stamped here or not.
+// It gives the others.
+func (c *Cache) Compare(outline wire.Outline) (differing []event.Entity) {
+	for _, o := range outline.Charts {
+		switch {
+		case c.Card(o.Entity).Tally.Lacks(o.Tally()) == 0:
+		case c.markOfCare(o.Entity, outline.Writes) == o.Care:
+			c.cover(o)
+		default:
+			differing = append(differing, o.Entity)
+		}
+	}
+	return differing
+}
+
+func (c *Cache) markOfCare(entity event.Entity, among stretch.Ranges) (sum uint64) {
+	stamps := c.stamps(entity)
+	for i := range stamps {
+		if e := &stamps[i]; e.Body != nil && among.Has(e.ID) && !(clinic.Care{}).Lapses(entity, e.Kind) {
+			sum += wire.CareMark(&e.Event)
+		}
+	}
+	return sum
+}
+
+func (c *Cache) cover(o wire.ChartOutline) {
+	if card := c.cards[o.Entity]; card != nil && card.Depth != Unfollowed {
+		card.covered = card.covered.With(o.Tally())
+	}
+}
+
+// LacksCare is Behind, but false if all that a chart lacks is known to be notes, vital signs, or the stamps of its posts.
+func (c *Cache) LacksCare(entity event.Entity) bool {
+	if !c.Behind(entity) {
+		return false
+	}
+	card := c.Card(entity)
+	line, listed := c.list.Find(entity)
+	switch {
+	case c.Unreadable(entity):
+		return true
+	case listed:
+		return card.Tally.With(card.covered).Lacks(line.Tally) > 0
+	}
+	return !c.BeganSinceList(entity)
+}
+
+// BeganSinceList reports whether a chart is too new for the list, and has been here from its first record. An older one
+// that is not listed may have ended unseen, so its author's clock and this phone's must both show it to be new.
+func (c *Cache) BeganSinceList(entity event.Entity) bool {
+	const stampedWithin = 15_000 // in milliseconds
+	card, since := c.Card(entity), c.asOf-stampedWithin
+	if _, listed := c.list.Find(entity); listed || c.list.Partial() || card.Vouched.Term == 0 || card.Owed || card.Used < since {
+		return false
+	}
+	stamps, accounted := c.stamps(entity), c.accounted()
+	old := func(e event.Entry) bool { return e.Time < since || accounted.Has(e.Position) }
+	return slices.ContainsFunc(stamps, func(e event.Entry) bool { return begins(e.Kind) }) && !slices.ContainsFunc(stamps, old)
+}
+
+// Whole is the positions whose every entry has been read from the engine.
+func (c *Cache) Whole() event.Spans { return c.read.Held.Whole }

@@ -1,0 +1,59 @@
+package chartcache
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/model/event"
+)
+
+// A summary omits a finished order together with the stop or the dose that ended it. The phone may have that order all the
+// same, from an earlier summary or from a page, and alone it would read as open. So the cache notes what each summary omits.
+
+// noteOmitted follows the filing of the server's answer. A summary is sent with all of its orders: see HaveFor.
+func (c *Cache) noteOmitted(chart phone.Chart) {
+	var omitted event.Spans
+	if isSummary(chart.Entity, chart.Recent) {
+		sent := numbers(chart.Entity, chart.Entries)
+		omitted = c.read.Omitted[chart.Entity].Union(chart.Tally.Held).Minus(sent)
+	}
+	c.read.Omitted = noted(c.read.Omitted, chart.Entity, omitted)
+}
+
+// noteDropped follows the cache's own cutting of a chart to a summary.
+func (c *Cache) noteDropped(entity event.Entity, dropped []event.Entry) {
+	c.read.Omitted = noted(c.read.Omitted, entity, c.read.Omitted[entity].Union(numbers(entity, dropped)))
+}
+
+// withoutEndedOrders takes out the orders that a summary omitted, unless all that it omitted after them is here too.
+func (c *Cache) withoutEndedOrders(entity event.Entity, entries []event.Entry) []event.Entry {
+	omitted := c.read.Omitted[entity]
+	if len(omitted) == 0 {
+		return entries
+	}
+	absent := omitted.Minus(census.TallyOf(entity, entries).Held)
+	if len(absent) == 0 {
+		return entries
+	}
+	last := absent[len(absent)-1].Last()
+	return slices.DeleteFunc(entries, func(e event.Entry) bool {
+		if e.Position.Seq == 0 || !isOrder(e) {
+			return false
+		}
+		number := census.Number(&e, entity)
+		return omitted.Has(number) && number.Before(last)
+	})
+}
+
+func isOrder(e event.Entry) bool { return record.KindOf(e.Kind) == record.KindOrder }
+
+// isSummary reports whether a request for so many recent entries gives one. Nothing of a unit's chart is left out.
+func isSummary(entity event.Entity, recent int) bool { return recent == 0 && !isUnit(entity) }
+
+// numbers is the places of some entries in an entity's chain.
+func numbers(entity event.Entity, entries []event.Entry) event.Spans {
+	byPosition := func(a, b event.Entry) int { return a.Position.Compare(b.Position) }
+	return census.TallyOf(entity, slices.SortedFunc(slices.Values(entries), byPosition)).Held
+}

@@ -1,0 +1,45 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic/surge"
+)
+
+// This file gives the lists that forms pick from.
+
+// Places is what a form offers for a ward, and for a bed in one.
+type Places struct {
+	Wards []string `json:"wards"`
+	// HasTheatre says that one of those is a theatre. Otherwise the form offers that too.
+	HasTheatre bool     `json:"has_theatre"`
+	FreeBeds   []string `json:"free_beds"`
+}
+
+func (a *App) places(ward string) Places {
+	p := Places{Wards: a.allWards(), FreeBeds: []string{}}
+	p.HasTheatre = slices.ContainsFunc(p.Wards, surge.IsTheatre)
+	if line, listed := a.beds().Find(ward); listed {
+		p.FreeBeds = surge.Wards{line}.Free(a.patientsOf(ward))[0].Free
+	}
+	return p
+}
+
+// drugNames gives the listed drugs that somebody may be typing.
+func (a *App) drugNames(typed string) ([]string, error) {
+	const most = 6
+	table, err := a.drugTable()
+	if err != nil {
+		return nil, err
+	}
+	return table.Suggest(typed, most), nil
+}
+
+// drugClasses gives the classes that an allergy can be to.
+func (a *App) drugClasses(struct{}) ([]string, error) {
+	table, err := a.drugTable()
+	if err != nil {
+		return nil, err
+	}
+	return table.Classes(), nil
+}

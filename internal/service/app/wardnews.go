@@ -1,0 +1,161 @@
+package app
+
+import (
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
+)
+
+// A sync brings the whole site's entries. It is held back in a rebuild, and is long after one. So when a list of charts
+// names positions that no sync has brought, the app asks for only its ward's entries at those: first the care, which ends
+// the doubt of doses, and then the rest.
+
+// These count the whole site's positions.
+const (
+	// Up to fewPositions, every entry is asked for at once, unless earlier ones are waiting. Few entries code badly.
+	fewPositions = 4096
+	// Beyond mostForCare, and mostForRest, it is cheaper to ask for each chart, which leaves out old notes and vital signs.
+	mostForCare = 2 << 20
+	mostForRest = 256 << 10
+)
+
+// wardNews is the positions at which the ward's charts may lack entries. It only says what to ask for. What a chart does
+// lack is known from the list.
+type wardNews struct {
+	listed event.Spans // by any list since this start, or by the stored one
+	care   event.Spans
+	rest   event.Spans // their care is here
+
+	// An outline of these positions has shown that some charts lack care.
+	outlined  event.Spans
+	differing []event.Entity
+
+	// aheadOfSyncs says that other wards' charts are behind only because the pages have yet to come.
+	aheadOfSyncs bool
+}
+
+// noteList takes each list that comes, before the chart cache goes by it. A phone's first names nothing that it has.
+func (n *wardNews) noteList(list *census.List, stored event.Spans) {
+	n.listed = n.listed.Union(stored)
+	if len(n.listed) > 0 {
+		n.care = n.care.Union(list.Header.Held.Minus(n.listed))
+	}
+	n.listed = n.listed.Union(list.Header.Held)
+	if n.care.Len() > mostForCare {
+		n.care = nil
+	}
+}
+
+// lacksCare reports whether care has still to come at any of some positions.
+func (n *wardNews) lacksCare(among event.Spans) bool {
+	return len(n.care.Union(n.outlined).Intersect(among)) > 0
+}
+
+// unread takes out what syncs have brought, unless that is only scraps. The server codes one answer for all who ask alike.
+func unread(wanted, read event.Spans) event.Spans {
+	if left := wanted.Minus(read); len(left) <= len(wanted) {
+		return left
+	}
+	return wanted
+}
+
+// followNews files the answers that have come, and asks for more.
+func (a *App) followNews(engine phone.Status) {
+	var answers []*wire.News
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { answers = p.TakeNews() })
+	for _, answer := range answers {
+		a.takeNews(answer)
+	}
+	n, read := &a.wardNews, a.files().Whole()
+	n.care, n.outlined, n.rest = unread(n.care, read), unread(n.outlined, read), unread(n.rest, read)
+	if n.rest.Len() > mostForRest {
+		n.rest = nil
+	}
+	n.aheadOfSyncs = n.aheadOfSyncs && (!a.pace.current() || a.pace.unread > 0)
+	if !serving(engine) || a.listed.adopted.IsZero() {
+		return
+	}
+	a.adoptIfCaughtUp()
+	requests := []*wire.AskNews{a.askForCare()}
+	if len(n.outlined) == 0 && !a.rebuilding(engine) {
+		requests = append(requests, &wire.AskNews{Of: n.rest, Detail: wire.Everything})
+	}
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		for _, request := range requests {
+			if len(request.Of) > 0 {
+				p.AskNews(request)
+			}
+		}
+	})
+}
+
+// askForCare makes the next urgent request, which may be of no positions.
+func (a *App) askForCare() *wire.AskNews {
+	n := &a.wardNews
+	if len(n.outlined) > 0 {
+		ask := &wire.AskNews{Of: n.outlined, Detail: wire.CareOnly, Urgent: true}
+		if 2*len(n.differing) < min(len(a.listedHere()), 2*wire.MaxChartsAsked) {
+			ask.Charts = n.differing
+		}
+		return ask
+	}
+	ask := &wire.AskNews{Of: n.care, Detail: wire.OutlineOnly, Urgent: true}
+	if a.pace.current() { // the next sync brings what the newest list names
+		list, _ := a.files().List()
+		ask.Of = n.care.Intersect(list.Header.Held)
+	}
+	switch {
+	case ask.Of.Len() <= fewPositions && len(n.rest) == 0:
+		ask.Detail = wire.Everything
+	case ask.Of.Len() <= fewPositions || len(a.files().Posted()) == 0:
+		ask.Detail = wire.CareOnly
+	}
+	return ask
+}
+
+// takeNews never asks again for what an answer spoke of. If that was malformed, its charts are found to be behind.
+func (a *App) takeNews(answer *wire.News) {
+	n, files := &a.wardNews, a.files()
+	outline, err := answer.UnpackOutline()
+	whole := a.fileBatches(answer.Batches) && err == nil
+	n.care = n.care.Minus(answer.Of)
+	switch answer.Detail {
+	case wire.OutlineOnly:
+		if n.differing = nil; whole {
+			n.differing = files.Compare(outline)
+		}
+		if n.rest = n.rest.Union(answer.Of); len(n.differing) > 0 {
+			n.outlined = answer.Of
+		}
+	case wire.CareOnly:
+		if whole {
+			files.NoteCareCame(outline)
+		}
+		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Union(answer.Of)
+	default:
+		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Minus(answer.Of)
+	}
+	n.aheadOfSyncs = true
+	a.behind.counted, a.behind.settled = false, false
+	a.version++
+}
+
+func (a *App) fileBatches(batches []wire.Batch) (whole bool) {
+	list := a.newestList()
+	ours := func(entity event.Entity) bool {
+		line, listed := list.Find(entity)
+		return listed && line.NeededBy(a.board.Ward)
+	}
+	for _, batch := range batches {
+		entries, err := batch.Entries()
+		if err != nil {
+			return false
+		}
+		a.files().FileNews(entries, now(), ours)
+		a.saving.fetched += len(entries)
+		a.saving.unsaved = true
+	}
+	return true
+}

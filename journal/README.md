@@ -1,0 +1,17 @@
+# The journal
+
+Each file here is one design decision: the problem, the options with their numbers, what failed, and what was chosen. [bugs](bugs) has a file for each bug, named by its id.
+An entry describes the code as it was when it was written. [The manual](../README.md#the-manual) describes it as it is.
+
+**The commits between `78995941`, which is 0.8.0, and `436d9749` were not kept.** Their work is in `436d9749` and the three commits after it.
+So an id from that span cannot be checked out, and the figures that were measured at one cannot be repeated there. That includes the commit that had 0.8.0's design under the later drill.
+
+To start, read these:
+
+| For | Read |
+| --- | --- |
+| A rebuild as staff see it | [Where the time goes](where-the-time-goes.md), [one relay](one-relay.md), [the early list](the-early-list.md), [the board](the-board-in-a-rebuild.md), [sealed pages](sealed-pages.md) |
+| An outage | [Hubs](hubs.md), [senders go by the channel](senders-go-by-the-channel.md), [who has been heard](who-has-been-heard.md) |
+| A raid | [Spreading](spreading.md), [the site was lost](the-site-was-lost.md) |
+| Pictures | [A picture follows its record](a-picture-follows-its-record.md), [room for pictures](room-for-pictures.md) |
+| How it is checked | [The simulator](simulator.md), [the drill](drill.md), [the independent check](independent-check.md) |
