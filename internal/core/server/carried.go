@@ -207,7 +207,7 @@ func (s *Server) tellTaken(c *session, last bool) {
 // review.Source is.
 func (s *Server) takeCarried(holder roster.Member, e event.Event, thorough bool) reclaim.Outcome {
 	if s.terms.Open() != 0 && s.writes.sequencer.NeedsNewTerm(&e) {
-		s.renewTerm()
+		s.openTerm()
 	}
 	if s.terms.Open() == 0 {
 		return reclaim.Declined

@@ -13,9 +13,9 @@ import (
 // CanContinue opens a term above one of another site's if it must, and reports whether this server can then seal that term's
 // entries. It cannot if the term is ahead of the clock.
 func (s *Server) CanContinue(term event.Term) bool {
-	mustReplace, err := s.terms.Outrank(term)
-	if mustReplace {
-		s.replaceTerm()
+	outranked, err := s.terms.Outrank(term)
+	if outranked && s.terms.Open() != 0 {
+		s.openTerm()
 	}
 	return err == nil && term < s.terms.Open()
 }

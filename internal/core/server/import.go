@@ -19,7 +19,7 @@ func (s *Server) Import(e event.Event, stamped int64) (event.Position, error) {
 		return event.Position{}, ErrNotStamping
 	}
 	if s.writes.sequencer.NeedsNewTerm(&e) {
-		s.renewTerm()
+		s.openTerm()
 	}
 	if stamped > 0 && !s.Has(e.ID) {
 		stamped = min(stamped, s.clock.Wall()/1000)

@@ -83,9 +83,9 @@ func (s *Server) mend(excused, sound event.Spans, shares *shareplan.Tally) {
 	})
 }
 
-// awaitingReports is true for a sync period after a start, unless every phone has said what it keeps before then.
+// awaitingReports is true for a sync period after the roll call begins, unless every phone has said what it keeps before then.
 func (s *Server) awaitingReports() bool {
-	return s.terms.ListenedAwake() < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
+	return s.terms.RollCallAge() < s.cfg.SyncPeriod && s.clients.Uncounted() > 0
 }
 
 // Thin says how much is short of copies, and warns if that is not being put right.

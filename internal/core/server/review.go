@@ -93,7 +93,7 @@ func (s *Server) AcceptReviewed(ids []event.ID) error {
 	}
 	err = s.rebuild.review.Accept(events, func(e event.Event) event.Position {
 		if s.writes.sequencer.NeedsNewTerm(&e) {
-			s.renewTerm()
+			s.openTerm()
 		}
 		return s.place(e)
 	})

@@ -53,7 +53,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	s.roll.NoteSilence(c, s.now.Mono-c.LastHeard)
 	c.LastHeard = s.now.Mono
 	if c.Client != nil {
-		c.Client.NoteContact(s.clock.Present(), s.clock.Now.Mono)
+		c.Client.NoteContact(s.clock.Present(), s.clock.Now)
 		s.air.transfers.Received(now.Mono, c.Peer, len(data))
 	}
 	if c.Stalled {

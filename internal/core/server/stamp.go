@@ -80,7 +80,7 @@ func (s *Server) stampBatch(b *sequencer.Batch) bool {
 		s.rebuild.filler.Offer(stamped.Fills[i].Position, b.From, stamped.Fills[i].Event)
 	}
 	if stamped.Cut {
-		s.renewTerm()
+		s.openTerm()
 		return false
 	}
 	s.writes.replicator.NoteBacklog(stamped.Waited, s.working)
@@ -149,11 +149,8 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 		return e.ID, err
 	}
 	e.Time = s.clock.Believed()
-	switch {
-	case s.terms.MayBeReplaced():
-		s.replaceTerm()
-	case s.writes.sequencer.NeedsNewTerm(&e):
-		s.renewTerm()
+	if s.terms.MayBeReplaced() || s.writes.sequencer.NeedsNewTerm(&e) {
+		s.openTerm()
 	}
 	e.Seen = s.writes.sequencer.Reached()
 	at := s.place(e)

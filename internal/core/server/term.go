@@ -36,7 +36,8 @@ func (s *Server) openTerm() {
 	}
 }
 
-// closeTerm ends the open term and its roll call, since another server may have had the phones.
+// closeTerm ends the open term and its roll call, on evidence that another server has had the phones. Nothing else makes
+// a server forget whom it has heard.
 func (s *Server) closeTerm() {
 	s.Commit()
 	s.terms.End()
@@ -65,40 +66,39 @@ func (s *Server) leaveTerm() []*session {
 	return sessions
 }
 
-// replaceTerm goes on at once in a new term, with a new roll call.
-func (s *Server) replaceTerm() {
-	s.closeTerm()
-	s.openTerm()
-}
-
-// renewTerm is for when the sequencer needs a new term. Once the clock has been set back, so has the time at which each
-// phone was heard, and the roll is called again.
-func (s *Server) renewTerm() {
-	if s.writes.sequencer.PageFull() {
-		s.openTerm()
-	} else {
-		s.replaceTerm()
-	}
-}
-
 // Interrupted tells the server that it has been frozen, or silent, for long enough that another may have taken over.
 // It stamps no more in its term. It opens the next after the wait, in which the host can find that other server.
+//
+// The roll call carries on, as it does when a network has been broken for as long. A phone that has met another server
+// meanwhile shows that server's term before it reports, and that ends the roll call.
 func (s *Server) Interrupted(now clock.Now, wait time.Duration) {
 	s.clock.Advance(now)
-	if s.terms.Interrupt(wait) {
-		s.closeTerm()
+	s.Commit()
+	if !s.terms.Interrupt(wait) {
+		return
+	}
+	sessions := s.leaveTerm()
+	if s.considerTerm(); s.terms.Open() != 0 {
+		return
+	}
+	for _, c := range sessions {
+		s.welcome(c)
 	}
 }
+
+// Resuming reports whether the server has been interrupted, and is only waiting to open its next term.
+func (s *Server) Resuming() bool { return s.terms.Resuming() }
 
 // StampAfter has every later write of this server listed after a position, which may be another server's.
 // It returns terms.ErrPositionAhead or terms.ErrForeignPosition if the site has not come so far.
 func (s *Server) StampAfter(at event.Position) error {
-	mustReplace, err := s.terms.Outrank(at.Term)
+	outranked, err := s.terms.Outrank(at.Term)
 	if err != nil {
 		return err
 	}
-	if mustReplace {
-		s.replaceTerm()
+	if outranked {
+		s.closeTerm()
+		s.considerTerm()
 	}
 	s.writes.sequencer.NoteCallersPosition(at)
 	return nil

@@ -47,7 +47,7 @@ func (s *Server) findTwins() {
 
 func (s *Server) stampWrapper(e event.Event) event.Position {
 	if e.Time = s.clock.Believed(); s.writes.sequencer.NeedsNewTerm(&e) {
-		s.renewTerm()
+		s.openTerm()
 	}
 	at := s.place(e)
 	s.writes.replicator.AwaitOutside(event.Spans{at.Span()})

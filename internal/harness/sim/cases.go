@@ -29,7 +29,8 @@ const (
 	MissionClosed   Case = "the mission was closed"
 	ErasedAtClose   Case = "a phone erased itself at the close"
 
-	DayEnded Case = "a server went on in a new term to close a day's page"
+	DayEnded          Case = "a server went on in a new term to close a day's page"
+	WentOnAfterFreeze Case = "a server went on in a new term after a freeze, with the phones that it had heard"
 
 	WriteCopied    Case = "a write was copied with no server"
 	CopiesDemanded Case = "every write had to be copied with no server"
@@ -54,7 +55,7 @@ var Cases = []Case{
 	PageCoded, RestsOnSymbols, SymbolsReleased, SymbolsFetched, SealedTwice, SymbolsSpoiled, PromiseChecked,
 	StandbyCalled, PhoneRetired, HeldApart, LargeCoded, CrowdedOut, StaffReplaced, FileReceived, AllKept, ActOutlived,
 	KitChanged, ListFollowed, MissionClosed, ErasedAtClose, CheckpointMatched, CheckpointExcepted, AbsencesCounted,
-	DayEnded,
+	DayEnded, WentOnAfterFreeze,
 	WriteCopied, CopiesDemanded, CameFromHolder, CarriedLocked, SleptInPocket, Converted, AuthorSpared, WriteSeen, WriteNamed, HeardChecked, ViewsDemanded,
 }
 

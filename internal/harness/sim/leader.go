@@ -27,7 +27,7 @@ type leader struct {
 	term        event.Term // the last that it opened
 	durableTerm event.Term
 	opened      time.Duration // when it last began to lead
-	daily       dailyTerm
+	roll        rollCall
 	tiny        bool // it has stamped while it knew of too few phones to make a write safe
 	checked     claimKey
 	borneOut    []checkpoint.Name // the checkpoints that have been held to the record
@@ -113,15 +113,7 @@ func (l *leader) act() {
 	w := l.world
 	out := l.core.Drain(l.now())
 	term := l.core.Term()
-	if term != 0 && term != l.term {
-		w.logf("%s opens %s", l.machine.name, term)
-		l.term = term
-		if !l.onlyClosesAPage() {
-			l.opened = w.now
-		}
-		l.noteOpening(term)
-	}
-	l.daily.follow(term, w.now)
+	l.followTerm(term)
 	l.tiny = l.tiny || l.core.Version() > 0 && l.core.Roster().Phones() < event.SafeCopies
 	l.checkDown(out)
 	l.send(out.Urgent, true)

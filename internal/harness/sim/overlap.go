@@ -24,14 +24,6 @@ type opening struct {
 	least, most time.Duration
 }
 
-// woke does what a host does when its process has been frozen.
-func (l *leader) woke(frozenFor time.Duration) {
-	if frozenFor > pauseAfter {
-		l.wakings = append(l.wakings, l.world.now)
-		l.core.Interrupted(l.now(), lookAgain)
-	}
-}
-
 // noteOpening works out, from the clocks alone, how far from the true time a term's number may be.
 func (l *leader) noteOpening(term event.Term) {
 	const overADay = 26 * time.Hour

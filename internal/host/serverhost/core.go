@@ -58,8 +58,6 @@ type hooks struct {
 	turns *turnWatch
 	// turn is as Config.Turn.
 	turn func(work func())
-	// pauseAfter is as Config.PauseAfter.
-	pauseAfter time.Duration
 }
 
 func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {
@@ -67,7 +65,7 @@ func startCore(s *server.Server, st store.Store, source clock.Source, workers in
 	c := &core{
 		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
 		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
-		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{}, pauses: pauseWatch{after: h.pauseAfter},
+		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
 	c.running.Go(func() { c.pump(ctx) })
 	c.running.Go(func() { c.commits.run(ctx) })

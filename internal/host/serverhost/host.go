@@ -69,9 +69,6 @@ type Config struct {
 	Clock   clock.Source
 	Dialer  link.Dialer // reaches other servers
 	Disk    diskstore.Options
-	// PauseAfter is how long the process may stand still before the server ends its term. Leave it zero wherever a spare
-	// could take over. It is for tests that share one busy process with their server.
-	PauseAfter time.Duration
 	// DiskSpace gives the bytes that are free in a folder, and in all. By default it asks the system.
 	DiskSpace func(dir string) (free, total uint64)
 	// Interfaces lists the machine's addresses. By default it asks the system.
@@ -252,20 +249,12 @@ func (h *Host) runUnlocked(ctx context.Context) error {
 // Do calls f with the server to itself, and returns once all that f saw or did is durable.
 // While f runs nothing is stamped, so it must be quick.
 func (h *Host) Do(ctx context.Context, f func(*server.Server)) error {
-	c, err := h.awaitCore(ctx)
-	if err != nil {
-		return err
-	}
-	return c.do(ctx, forCaller(ctx, f))
+	return h.onceResumed(ctx, f, (*core).do)
 }
 
 // Peek is Do without the wait for the disk. What f sees may be lost in a power cut, so it is only for gauges.
 func (h *Host) Peek(ctx context.Context, f func(*server.Server)) error {
-	c, err := h.awaitCore(ctx)
-	if err != nil {
-		return err
-	}
-	return c.peek(ctx, forCaller(ctx, f))
+	return h.onceResumed(ctx, f, (*core).peek)
 }
 
 // Attach serves a link that did not come through the host's port, as those of a drill's fast-forwarded history do.

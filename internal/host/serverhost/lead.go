@@ -38,7 +38,6 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 		h.cfg.Opened(s)
 	}
 	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn}
-	ties.pauseAfter = h.cfg.PauseAfter
 	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, ties, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()

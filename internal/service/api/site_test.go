@@ -65,7 +65,7 @@ func newSite(t testing.TB, phones int, settings server.Config) *site {
 		settings.Care = cases.Care()
 	}
 	s := &site{t: t, kit: must(kit.New("Ridge", nil, time.Now(), rand.Reader))}
-	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings, PauseAfter: time.Hour}
+	s.cfg = serverhost.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Server: settings}
 	check(folder.Init(s.cfg.Dir, s.kit))
 	s.serve()
 	for i := range phones {

@@ -53,15 +53,21 @@ type Client struct {
 	Unconfirmed event.Spans        // those of its duty that it has not yet said it took on
 	Remnants    []runstore.Remnant // the parts of pages that it is to keep too
 	Space       Space
-	contactMono time.Duration // when Contact was, by the monotonic clock
-	swapped     bool          // it is a clone that counts for its enrolment, or an original that does not
+	contactAt   clock.Now // when Contact was, by the server's own clocks
+	swapped     bool      // it is a clone that counts for its enrolment, or an original that does not
 	notes       []note
 }
 
-// NoteContact takes the time of a message, by the site's clock and the monotonic one.
-func (h *Client) NoteContact(present int64, mono time.Duration) {
+// NoteContact takes the time of a message, by the site's clock and the server's own.
+func (h *Client) NoteContact(present int64, now clock.Now) {
 	h.Contact = present
-	h.contactMono = mono
+	h.contactAt = now
+}
+
+// Silence is how long the server has listened since the client's last message. It leaves out the time for which the
+// machine slept, when no phone could have been heard.
+func (h *Client) Silence(now clock.Now) time.Duration {
+	return now.Mono + now.Skipped - h.contactAt.Mono - h.contactAt.Skipped
 }
 
 // HandedOver reports whether the server has had all that the phone is known to hold: its own writes, and those of others.

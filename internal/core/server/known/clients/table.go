@@ -127,7 +127,7 @@ func (t *Table) Retime(present int64, mono time.Duration) {
 	}
 	t.origin = origin
 	for _, h := range t.All {
-		h.Contact = min(h.Contact, origin+h.contactMono.Milliseconds())
+		h.Contact = min(h.Contact, origin+h.contactAt.Mono.Milliseconds())
 	}
 }
 

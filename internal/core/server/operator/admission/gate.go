@@ -251,5 +251,5 @@ func (g *Gate) Seat(c *clients.Session, client *clients.Client) {
 	c.RosterHeld = held
 	client.Session = c
 	client.RosterHeld = held
-	client.NoteContact(g.clock.Present(), g.clock.Now.Mono)
+	client.NoteContact(g.clock.Present(), g.clock.Now)
 }

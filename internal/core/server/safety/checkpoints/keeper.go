@@ -147,19 +147,29 @@ func (k *Keeper) Newest() (checkpoint.Checkpoint, bool) { return k.store.Newest(
 // LastContact is when an earlier server last heard a line, and the pages that it held then, going by the newest
 // checkpoint that says. Both are zero if none does.
 func (k *Keeper) LastContact(line event.PhoneID) (time.Time, event.Spans) {
-	if contact, heard := k.contactOf(line); heard {
-		return labelTime(contact.Time), contact.Pages
+	if e := k.newestWith(line); e != nil {
+		return labelTime(e.contacts[line].Time), e.contacts[line].Pages
 	}
 	return time.Time{}, nil
 }
 
-func (k *Keeper) contactOf(line event.PhoneID) (contact checkpoint.Contact, heard bool) {
+// SilentBetween is when an earlier server last heard a line, and when the newest checkpoint that says so was signed.
+// Both are zero if none does.
+func (k *Keeper) SilentBetween(line event.PhoneID) (heard, until time.Time) {
+	if e := k.newestWith(line); e != nil {
+		return labelTime(min(e.contacts[line].Time, e.Time)), labelTime(e.Time)
+	}
+	return time.Time{}, time.Time{}
+}
+
+// newestWith is the newest checkpoint that has a contact with a line, or nil.
+func (k *Keeper) newestWith(line event.PhoneID) *earlier {
 	for _, e := range slices.Backward(k.all()) {
-		if contact, heard = e.contacts[line]; heard {
-			break
+		if _, heard := e.contacts[line]; heard {
+			return e
 		}
 	}
-	return contact, heard
+	return nil
 }
 
 // labelTime keeps the time of a server with a wild clock within what RFC 3339 can say.

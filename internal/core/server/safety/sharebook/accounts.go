@@ -42,8 +42,8 @@ type Listener interface{ Listened() time.Duration }
 
 // Accounts are what is known of every phone's room and shares.
 type Accounts struct {
-	// LastContact, if set, is when an earlier server last heard a line, or zero.
-	LastContact func(event.PhoneID) (time.Time, event.Spans)
+	// SilentBetween, if set, is when an earlier server last heard a line, and when it said so. Both are zero if none has.
+	SilentBetween func(event.PhoneID) (heard, until time.Time)
 
 	clock     *sitetime.Clock
 	history   *history.History
@@ -163,14 +163,9 @@ func (a *Accounts) Site() (site shareplan.Site) {
 		if !clients.Expected(m) && (h == nil || !h.Keeps()) {
 			continue
 		}
-		silent := a.listener.Listened()
-		if h != nil && h.Counted {
-			silent = time.Duration(a.clock.Present()-h.Contact) * time.Millisecond
-		} else if silent <= absentAfter {
+		silent := a.silence(m.Line, h)
+		if silent <= absentAfter && !a.accountedFor(h) {
 			site.Unheard++
-			if a.lapsed(m.Line) {
-				site.Lapsed++
-			}
 		}
 		if silent <= max(goneAfter, absentAfter) {
 			site.Phones++
@@ -180,13 +175,28 @@ func (a *Accounts) Site() (site shareplan.Site) {
 	return site
 }
 
-// lapsed reports whether a phone that this server has not heard was last heard by another too long ago to count.
-func (a *Accounts) lapsed(line event.PhoneID) bool {
-	if a.LastContact == nil {
+// accountedFor reports whether what a phone keeps is known: by a report that is recent enough to go by, or because it
+// says that it can keep nothing.
+func (a *Accounts) accountedFor(h *clients.Client) bool {
+	if h == nil {
 		return false
 	}
-	last, _ := a.LastContact(line)
-	return !last.IsZero() && last.UnixMilli() <= a.AbsentBefore()
+	return h.Counted && h.Contact > a.AbsentBefore() || h.Session != nil && h.Session.NoRoom
+}
+
+// silence is how long servers have listened for a line since one last heard it. Its client is nil if it has not
+// connected. The time between two runs is left out, or a site that had been shut for a week would seem to have only the
+// phones that came back first.
+func (a *Accounts) silence(line event.PhoneID, h *clients.Client) time.Duration {
+	var heard, until time.Time
+	if a.SilentBetween != nil {
+		heard, until = a.SilentBetween(line)
+	}
+	if h != nil && (h.Counted || heard.UnixMilli() <= h.Contact) {
+		return h.Silence(a.clock.Now)
+	}
+	sinceThen := max(0, time.UnixMilli(a.clock.Present()).Sub(until))
+	return until.Sub(heard) + min(sinceThen, a.listener.Listened())
 }
 
 // replacing is how many newcomers could each stand for a phone that came a day or more before them. A leaver may work

@@ -26,7 +26,7 @@ func newAccounts(t *testing.T, silences ...time.Duration) *Accounts {
 	for i, silence := range silences {
 		phone := table.Phone(h.Roster.Members()[i])
 		phone.Counted = true
-		phone.Contact = now.Present() - silence.Milliseconds()
+		phone.NoteContact(now.Present()-silence.Milliseconds(), clock.Now{Mono: -silence})
 	}
 	return NewAccounts(now, h.History, table, compaction.New(h.History, 1), listenedFor(time.Hour))
 }

@@ -63,7 +63,7 @@ func New(clock *sitetime.Clock, h *history.History, essential []string) *Sequenc
 // NeedsNewTerm reports whether the next term must be opened before an event is stamped: the page is full, or the clock has
 // been set back. Times then never go back within a term, so a run that is old shows that all before it are.
 func (q *Sequencer) NeedsNewTerm(e *event.Event) bool {
-	return q.PageFull() || q.history.Term() == q.timed.term && q.clock.StampSeconds(e.Time, q.history.LatestPage()) < q.timed.seconds
+	return q.pageFull() || q.history.Term() == q.timed.term && q.clock.StampSeconds(e.Time, q.history.LatestPage()) < q.timed.seconds
 }
 
 // WouldGoBack is NeedsNewTerm for an imported stamp. A reader knows one by its being older than its term, and would take
@@ -72,8 +72,8 @@ func (q *Sequencer) WouldGoBack(seconds int64) bool {
 	return q.history.Term() == q.latest.term && seconds < q.latest.seconds && !q.history.Backdated(q.latest.term, seconds)
 }
 
-// PageFull reports whether the open term can take no more.
-func (q *Sequencer) PageFull() bool {
+// pageFull reports whether the open term can take no more.
+func (q *Sequencer) pageFull() bool {
 	page, bytes := q.history.Ledger.Filling()
 	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
 }

@@ -5,7 +5,7 @@
 //
 // Its invariants:
 //  1. A term is never resumed. Every start, and every freeze, opens a new one, since the server cannot know what another
-//     did meanwhile.
+//     did meanwhile. Only news of another server's term begins the roll call again.
 //  2. A new term is above every one that has been heard of, and no lower than the clock's number. Otherwise its
 //     writes would land before those of a term that it has not heard of.
 //  3. The first term needs a roster, and waits for most phones or for a fair sample of them. A revocation that most phones
@@ -26,5 +26,5 @@
 //
 // These bound promise 5 in docs/internals/promises.md.
 //
-//   - A server with a spare waits 1.2 s after a freeze. One that keeps meeting higher terms waits up to 16 s.
+//   - A server with a spare waits 1.2 s after a freeze, and so do its callers. One that keeps meeting higher terms waits up to 16 s.
 package terms

@@ -109,22 +109,29 @@ func (t *Terms) backOff() {
 	t.reopenAt = t.now() + t.backoff
 }
 
-// Interrupt puts off the next term after a freeze, and reports whether the open one must be closed.
-func (t *Terms) Interrupt(wait time.Duration) (mustClose bool) {
+// Interrupt closes the open term after a freeze, and puts off the next. The roll call carries on. It reports whether a
+// term was open.
+func (t *Terms) Interrupt(wait time.Duration) (closed bool) {
 	if t.last == 0 {
 		return false
 	}
 	t.reopenAt = max(t.reopenAt, t.now()+wait)
-	return t.open != 0
+	closed = t.open != 0
+	t.open = 0
+	t.Durable = false
+	return closed
 }
 
-// Outrank has later writes stamped in no lower a term than one that a caller has seen, and reports whether the open one
-// must be replaced.
+// Resuming reports whether no term is open only because of an interruption.
+func (t *Terms) Resuming() bool { return t.open == 0 && t.first != 0 }
+
+// Outrank has later writes stamped in no lower a term than one that a caller has seen, and reports whether that is
+// above those of the present roll call.
 //
 // A caller's word is far weaker than a phone's: its position may be another site's. A term that is opened ahead of the
 // clock leaves later servers to guess until their clocks reach it, so the caller waits for the clock, or is refused.
-func (t *Terms) Outrank(seen event.Term) (mustReplace bool, _ error) {
-	if seen <= max(t.open, t.rumoured) {
+func (t *Terms) Outrank(seen event.Term) (outranked bool, _ error) {
+	if seen <= max(t.last, t.rumoured) {
 		return false, nil
 	}
 	byClock := t.clockNumber()
@@ -139,7 +146,7 @@ func (t *Terms) Outrank(seen event.Term) (mustReplace bool, _ error) {
 		return false, ErrPositionAhead
 	}
 	t.rumoured = seen
-	return t.open != 0, nil
+	return t.first != 0, nil
 }
 
 // MayBeReplaced reports whether the server has lost its spare and its phones, and its term may be older than the

@@ -59,7 +59,7 @@ type Terms struct {
 	listening   time.Duration // since when the server has had a roster
 	restDue     time.Duration // while only part of a roster has come, when to stop waiting for the rest
 	lastArrival time.Duration // when a client last connected, or took a step in its handshake
-	firstOpened time.Duration // this counts the time for which the machine slept
+	firstOpened time.Duration // this counts the time that a drill has skipped
 	openedAt    time.Duration
 	calledAt    time.Duration // when the last roll call began
 	reopenAt    time.Duration // no term is opened before then
@@ -93,10 +93,7 @@ func (t *Terms) JustOpened() bool { return t.Age() < termEvery }
 func (t *Terms) SinceRoster() time.Duration { return t.now() - t.listening }
 
 // Listened is how long ago the first term was opened. It is not by the wall clock, whose jumps must not end a roll call.
-func (t *Terms) Listened() time.Duration { return t.ListenedAwake() + t.clock.Now.Skipped }
-
-// ListenedAwake is Listened, less all the time for which the machine has slept.
-func (t *Terms) ListenedAwake() time.Duration { return t.now() - t.firstOpened }
+func (t *Terms) Listened() time.Duration { return t.now() + t.clock.Now.Skipped - t.firstOpened }
 
 // Revoked reports whether the server knows that it has been revoked. It then never opens a term again.
 func (t *Terms) Revoked() bool { return t.roster.ServerRevoked(t.cfg.Identity.Cert.Key) }
