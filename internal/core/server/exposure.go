@@ -9,12 +9,13 @@ import (
 
 // Exposure says what would be lost if the server died now.
 func (s *Server) Exposure() Exposure {
+	site := s.upkeep.accounts.Site()
 	facts := exposure.Facts{
 		History:       s.history,
 		Clock:         s.clock,
 		Unsafe:        s.writes.replicator.Unsafe(),
 		Expected:      s.clients.ExpectedLines(),
-		Unheard:       s.upkeep.accounts.Site().Unheard,
+		Unheard:       site.Unheard - site.Lapsed,
 		AbsentBefore:  s.upkeep.accounts.AbsentBefore(),
 		SmallestShift: s.upkeep.accounts.SmallestShift(),
 		PhonesFull:    s.upkeep.accounts.PhonesFull(),

@@ -44,6 +44,8 @@ type Listener interface{ Listened() time.Duration }
 type Accounts struct {
 	// SilentBetween, if set, is when an earlier server last heard a line, and when it said so. Both are zero if none has.
 	SilentBetween func(event.PhoneID) (heard, until time.Time)
+	// AwaitingReports, if set, reports whether the roll call has only just begun.
+	AwaitingReports func() bool
 
 	clock     *sitetime.Clock
 	history   *history.History
@@ -155,6 +157,7 @@ func (a *Accounts) onShift(h *clients.Client) bool {
 // would be given half shares.
 func (a *Accounts) Site() (site shareplan.Site) {
 	absentAfter := a.absentAfter()
+	early := a.AwaitingReports != nil && a.AwaitingReports()
 	for _, m := range a.history.Roster.Members() {
 		if m.Line != m.Phone {
 			continue
@@ -164,8 +167,13 @@ func (a *Accounts) Site() (site shareplan.Site) {
 			continue
 		}
 		silent := a.silence(m.Line, h)
-		if silent <= absentAfter && !a.accountedFor(h) {
+		switch {
+		case a.accountedFor(h):
+		case silent <= absentAfter:
 			site.Unheard++
+		case early: // it may come yet, as it does if the last server signed for its phones just after a long sleep
+			site.Unheard++
+			site.Lapsed++
 		}
 		if silent <= max(goneAfter, absentAfter) {
 			site.Phones++

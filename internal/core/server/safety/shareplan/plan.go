@@ -37,8 +37,10 @@ type Wish struct {
 type Site struct {
 	Phones int // on the roster, and not long gone
 	// Unheard is how many of them have not reported to this server, and may yet come with their shares.
-	// One that has been silent for too long to count is not among them.
 	Unheard int
+	// Lapsed is how many of those have been silent for too long to count, and are awaited only while the roll call is new.
+	// No share is cut short for their sake.
+	Lapsed int
 	// Replacing is how many may have taken the place of others that have left with no word, and still count. The site
 	// cannot plan on the room of both.
 	Replacing int
@@ -99,7 +101,8 @@ func (t *Tally) Plan(self Keeper, wish Wish) Plan {
 			}
 		}
 	}
-	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+wish.Site.Unheard-wish.Site.Replacing) // those with no room take no shares
+	awaited := wish.Site.Unheard - wish.Site.Lapsed
+	scale := scaleOf(wish.Site, t.keepers-t.rooms[0]+awaited-wish.Site.Replacing) // those with no room take no shares
 	p.chooseCoded()
 	p.weighBound()
 	if !wish.KeepAll {
