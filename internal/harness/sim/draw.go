@@ -20,7 +20,10 @@ type author struct {
 
 // Draw makes the story of a seed. The seed picks the site, which faults happen at all, and how often.
 // The site of an even seed has pages that are kept as shares.
-func Draw(seed uint64) string {
+func Draw(seed uint64) string { return draw(seed, func(*author) {}) }
+
+// draw calls between after each step of the story's main part.
+func draw(seed uint64, between func(*author)) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 2))}
 	var deck []func(*author)
 	if seed%2 == 0 {
@@ -41,6 +44,7 @@ func Draw(seed uint64) string {
 		} else {
 			a.care()
 		}
+		between(a)
 		a.pause()
 	}
 	return withHolders(withPockets(withPeers(vary(lenient(a.story.String(), seed), seed), seed), seed), seed) + sequel(seed, a.phones)

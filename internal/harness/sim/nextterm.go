@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -71,4 +72,20 @@ func (l *leader) woke(frozenFor time.Duration) {
 		w.record.Fail(fmt.Errorf("%w: %s had not heard %q before a freeze, and %q after it", check.ErrDiffers, l.machine.name, before, after))
 	}
 	l.fed()
+}
+
+// DrawWithStalls is a seed's story, in which the servers often stand still. Half of the stalls are too short for a spare
+// to take over.
+func DrawWithStalls(seed uint64) string {
+	stalls := &author{Rand: rand.New(rand.NewPCG(seed, 3))}
+	return draw(seed, func(a *author) {
+		if stalls.IntN(3) > 0 {
+			return
+		}
+		length := stalls.between(pauseAfter, pick(stalls, 3*time.Second, 15*time.Second))
+		for _, server := range pick(stalls, "A", "B", "AB", "ABC") {
+			a.say("server_paused %c for=%s", server, length)
+		}
+		a.say("wait %s", pick(stalls, 0, length, length+2*time.Second))
+	})
 }

@@ -31,10 +31,13 @@ func main() {
 	replay := flag.String("replay", "", "play the story in this `file`, and log every message")
 	traces := flag.Bool("traces", false, "print a hash of each seed's messages, to compare two builds by")
 	pictures := flag.Bool("pictures", false, "make pictures of some writes of each drawn story")
+	stalls := flag.Bool("stalls", false, "have the servers of each drawn story often stand still")
 	flag.Parse()
 	storyOf := sim.Draw
 	if *pictures {
 		storyOf = sim.DrawWithPictures
+	} else if *stalls {
+		storyOf = sim.DrawWithStalls
 	}
 	debug.SetGCPercent(800)
 	var err error
