@@ -35,7 +35,7 @@ var weighedAgainst = map[string]func(record.Knowledge, person) record.History{
 	record.KindAllergy: drugRecords,
 	record.KindDose:    drugRecords,
 	record.KindAcknowledge: func(k record.Knowledge, p person) record.History {
-		late, _ := lateRecords(k, p.History, p.drugList())
+		late, _ := lateRecords(k, nil, p.History, p.drugList()) // with no holdings it gives all that may be late
 		return late.Of(record.KindDose)
 	},
 }

@@ -7,13 +7,14 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
 
 // lateArrivals raises doses and allergies that others may have acted without.
 func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *drugs.List) {
-	late, unseen := lateRecords(k, h, list)
+	late, unseen := lateRecords(k, in.Site.Holdings, h, list)
 	open := openCourses(in, k, late.Of(record.KindDose), h.Of(record.KindAcknowledge))
 	isOpen := map[*record.Record]bool{}
 	for _, r := range slices.Concat(open...) {
@@ -40,9 +41,8 @@ func lateArrivals(in *record.Inbox, k record.Knowledge, h record.History, list *
 // lateRecords picks out the late doses and allergies. One that colleagues could see without a server is late only if one of
 // them acted without it. Any other is late if it was slow to reach a server, or was missed after a server's loss.
 // Of those, unseen has the ones that a server had on time, and that were missed by a colleague who had no server.
-func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late record.History, unseen map[*record.Record]bool) {
+func lateRecords(k record.Knowledge, holdings roster.Holdings, h record.History, list *drugs.List) (late record.History, unseen map[*record.Record]bool) {
 	unseen = map[*record.Record]bool{}
-	offline := func(r *record.Record) bool { return r != nil && r.Entry.Fields.WrittenWhile(event.NoServer) }
 	records := h.Of(record.KindAllergy, record.KindOrder, record.KindDose)
 	named := map[event.ID]bool{} // by a colleague
 	for _, r := range records {
@@ -55,7 +55,7 @@ func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late r
 		if r.Position.Seq == 0 || named[r.ID] || r.Entry.Fields.WrittenWhile(event.InTouch) {
 			return list.Overlooked(r)
 		}
-		return r.SlowToArrive() || missed(k, nextTerm, r)
+		return r.SlowToArrive() || missed(k, holdings, nextTerm, r)
 	}
 	for _, r := range slices.Backward(records) {
 		if next != nil && next.Place().Term > r.Place().Term {
@@ -73,12 +73,18 @@ func lateRecords(k record.Knowledge, h record.History, list *drugs.List) (late r
 	return late, unseen
 }
 
-// missed reports whether drugs were ordered or given, under a new server, without a record of the old one.
-func missed(k record.Knowledge, next, old *record.Record) bool {
+func offline(r *record.Record) bool { return r != nil && r.Entry.Fields.WrittenWhile(event.NoServer) }
+
+// missed reports whether drugs were ordered or given, in a later term, without a record that their author could not have
+// been shown: the author had no server, or one that is not known to have held it.
+func missed(k record.Knowledge, holdings roster.Holdings, next, old *record.Record) bool {
 	if next == nil || k.Saw(next, old) {
 		return false
 	}
-	return old.Kind == record.KindAllergy || next.Time-old.Time < record.DoseMatters.Milliseconds()
+	if old.Kind != record.KindAllergy && next.Time-old.Time >= record.DoseMatters.Milliseconds() {
+		return false
+	}
+	return offline(next) || next.SlowToArrive() || !holdings.Had(next.Place().Term, old.Position)
 }
 
 // courses sorts doses by drug, with those given apart from those withheld. In each course the latest comes first.

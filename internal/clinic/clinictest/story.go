@@ -213,6 +213,11 @@ func (s *Story) Wards() []string { return slices.Compact(slices.Sorted(maps.Valu
 // Unheard is empty, since a story has no roster.
 func (s *Story) Unheard() map[event.Term][]event.Unheard { return nil }
 
+// Holdings claims nothing, so each new term follows the loss of a server.
+func (s *Story) Holdings() roster.Holdings {
+	return func(event.Term) roster.Holding { return roster.Holding{} }
+}
+
 // CopiedPhones is empty, since each of a story's writes has a boot of its own.
 func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 

@@ -27,6 +27,8 @@ type Site struct {
 	Copied func(event.PhoneID) bool
 	// Unheard gives what a term's server had not heard of lower ones. The default is none.
 	Unheard func(event.Term) []event.Unheard
+	// Holdings say which entries each term's server began with. The default is that none is known to have had any.
+	Holdings roster.Holdings
 	// WrittenOff is the positions that were given up for lost, though some of their entries may be here.
 	WrittenOff event.Spans
 	// Cleared gives those of them that can hide no entry of a chain. The default is none.

@@ -19,9 +19,10 @@ func triage(category string) event.Write {
 func (s *site) patient() *clinic.Patient {
 	snapshot := s.server.Snapshot()
 	return must(clinic.Site{
-		Read:    func(entity event.Entity) ([]event.Entry, error) { return snapshot.Charts()(entity, nil) },
-		Unheard: func(term event.Term) []event.Unheard { return snapshot.Unheard()[term] },
-		Copied:  func(phone event.PhoneID) bool { return slices.Contains(snapshot.CopiedPhones(), phone) },
+		Read:     func(entity event.Entity) ([]event.Entry, error) { return snapshot.Charts()(entity, nil) },
+		Unheard:  func(term event.Term) []event.Unheard { return snapshot.Unheard()[term] },
+		Holdings: snapshot.Holdings(),
+		Copied:   func(phone event.PhoneID) bool { return slices.Contains(snapshot.CopiedPhones(), phone) },
 	}.Patient("P-1"))
 }
 

@@ -21,7 +21,7 @@ func (s *Server) considerTerm() {
 // openTerm goes on in a new term. The roll call carries on, if one is under way.
 func (s *Server) openTerm() {
 	s.Commit()
-	if !s.terms.Begin(s.accessLog.End()) {
+	if !s.terms.Begin(s.accessLog.End(), s.ledger.Held(s.history.Stamped())) {
 		return
 	}
 	s.accessLog.Begin(s.terms.Open())

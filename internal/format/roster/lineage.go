@@ -32,6 +32,7 @@ type lineage struct {
 	excused Vector         // by the operator
 	unheard map[event.Term][]event.Term
 	oldEnds
+	holdings  holdings
 	ignorance map[event.Term][]event.Unheard // what Unheard gives; nil if that must be worked out again
 	unlinked  event.Spans                    // every position of the terms that were opened before links existed
 }
@@ -41,6 +42,9 @@ func (l *lineage) apply(at event.Position, c Change) {
 		l.cite(c.Follows.Records.FromStart())
 	} else if c.Open != nil {
 		l.unlinked = append(l.unlinked, event.Span{Term: at.Term, From: 1, To: event.MaxSeq})
+	}
+	if c.Open != nil {
+		l.holdings.note(at.Term, c.Held)
 	}
 	if (c.BeganSmall || c.Founding != nil) && l.begun == (event.Position{}) {
 		l.begun = at

@@ -296,6 +296,10 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		a.host.Do(func(p *phone.Phone, _ clock.Now) { terms = p.Roster().Unheard() })
 		return terms
 	})
+	holdings := sync.OnceValue(func() (all roster.Holdings) {
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { all = p.Roster().Holdings() })
+		return all
+	})
 	bootOrder := a.bootOrder()
 	return clinic.Site{
 		Read: func(entity event.Entity) ([]event.Entry, error) {
@@ -309,6 +313,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		Ward:        func(id event.ID) string { return member(id).FirstWard },
 		Copied:      func(phone event.PhoneID) bool { return member(event.ID{Phone: phone}).Copied },
 		Unheard:     func(term event.Term) []event.Unheard { return unheard()[term] },
+		Holdings:    func(term event.Term) roster.Holding { return holdings()(term) },
 		WrittenOff:  a.writtenOff(),
 		BlindSpells: a.blindSpells(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },

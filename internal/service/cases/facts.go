@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,6 +18,7 @@ const (
 	factAuthor  = 'a' // a phone's name, and which of its events came after its revocation
 	factPhone   = 'p' // its ward, whether it was copied, and which of its events are held back
 	factUnheard = 'u' // what a term's server had not heard of
+	factHolding = 'h' // which entries it began with
 	factStaffed = 's' // whether a ward has a phone
 	factCare    = 'c' // the tables of drugs, and what may be missing from the site
 )
@@ -40,6 +42,8 @@ func (m *moment) answer(question fact) string {
 		return fmt.Sprintln(site.Ward(author), site.Copied(author.Phone), m.heldBack[author.Phone])
 	case factUnheard:
 		return fmt.Sprint(site.Unheard(event.Term(number)))
+	case factHolding:
+		return fmt.Sprint(site.Holdings(event.Term(number)))
 	case factStaffed:
 		return fmt.Sprint(site.Staffed(subject))
 	}
@@ -59,6 +63,10 @@ func (q questions) notedIn(site clinic.Site) clinic.Site {
 	noting.Unheard = func(term event.Term) []event.Unheard {
 		q[factAbout(factUnheard, uint64(term))] = true
 		return site.Unheard(term)
+	}
+	noting.Holdings = func(term event.Term) roster.Holding {
+		q[factAbout(factHolding, uint64(term))] = true
+		return site.Holdings(term)
 	}
 	if site.Staffed != nil {
 		q[fact(factCare)] = true

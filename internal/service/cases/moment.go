@@ -89,7 +89,7 @@ func (m *moment) sourcesFor(entity event.Entity) sources {
 	}
 	site, read = WithKin(site, read, m.Kin)
 	return sources{
-		plain:   clinic.Site{Author: site.Author, Ward: site.Ward, Copied: site.Copied, Unheard: site.Unheard, Zone: site.Zone, Kin: site.Kin},
+		plain:   clinic.Site{Author: site.Author, Ward: site.Ward, Copied: site.Copied, Unheard: site.Unheard, Holdings: site.Holdings, Zone: site.Zone, Kin: site.Kin},
 		bedside: func() clinic.Site { return site }, read: read, omitted: omitted,
 	}
 }

@@ -53,6 +53,8 @@ type Roster interface {
 	CopiedPhones() []event.PhoneID
 	// Unheard is as a roster.Roster gives it.
 	Unheard() map[event.Term][]event.Unheard
+	// Holdings are as a roster.Roster gives them.
+	Holdings() roster.Holdings
 	// WrittenOff is the positions that were given up for lost.
 	WrittenOff() event.Spans
 	// Cleared is those of them that can hide no entry of a chart, which has a kinship.
@@ -85,6 +87,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		Cleared:    func(chain event.Entity) event.Spans { return site.Cleared(chain, clinic.Care{}.Kinship(chain)) },
 		Sought:     func(chain event.Entity) event.Spans { return site.Sought(chain, clinic.Care{}.Kinship(chain)) },
 		Unheard:    func(term event.Term) []event.Unheard { return unheard[term] },
+		Holdings:   site.Holdings(),
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: stays.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
 		Drugs: site.Drugs(), Scores: site.Scores(), BlindSpells: site.BlindSpells(),

@@ -42,6 +42,7 @@ type Snapshot struct {
 	copied     []event.PhoneID // of the former phones
 	facts      int
 	unheard    map[event.Term][]event.Unheard
+	holdings   roster.Holdings
 	absent     []Absentee
 	zone       string
 	classes    string
@@ -80,6 +81,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		copied:     h.Roster.FormerCopied(),
 		facts:      h.Roster.AuthorFacts(),
 		unheard:    h.Roster.Unheard(),
+		holdings:   h.Roster.Holdings(),
 		absent:     absent,
 		drugs:      h.Roster.Setting(roster.SettingDrugs),
 		scores:     h.Roster.Setting(roster.SettingScores),
@@ -208,6 +210,9 @@ func (s *Snapshot) CopiedPhones() []event.PhoneID {
 
 // Unheard is the roster's.
 func (s *Snapshot) Unheard() map[event.Term][]event.Unheard { return s.unheard }
+
+// Holdings are as the roster gave them.
+func (s *Snapshot) Holdings() roster.Holdings { return s.holdings }
 
 // Ward is the ward of the phone that wrote an event.
 func (s *Snapshot) Ward(id event.ID) string {

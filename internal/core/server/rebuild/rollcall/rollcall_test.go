@@ -17,7 +17,7 @@ func TestMostPhonesEndTheWaitAndOnlyAllMakeTheSiteWhole(t *testing.T) {
 	now := sitetime.NewClock(clock.Now{Wall: 1.8e12, Mono: time.Hour}, 0)
 	table := clients.NewTable(h.Roster, false)
 	term := terms.New(terms.Config{Identity: h.Site.Identity.Server, PageSize: 256, Random: rand.NewChaCha8([32]byte{})}, now, h.Roster, table)
-	term.Begin(nil)
+	term.Begin(nil, nil)
 	r := New(now, h.History, table, term, time.Minute)
 	for i, m := range h.Roster.Members() {
 		phone := table.Phone(m)

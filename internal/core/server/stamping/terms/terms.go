@@ -153,14 +153,15 @@ func (t *Terms) Listening() bool {
 }
 
 // Begin opens a term above every one that has been heard of, in place of any that is open. It reports whether it could.
-// The opening says where the access log of the server's last term ended, if that is given.
-func (t *Terms) Begin(logEnd *roster.Logged) bool {
+// The opening says where the access log of the server's last term ended, if that is given, and which entries it holds.
+func (t *Terms) Begin(logEnd *roster.Logged, held event.Spans) bool {
 	var tieBreak [4]byte
 	if _, err := io.ReadFull(t.cfg.Random, tieBreak[:]); err != nil {
 		return false
 	}
 	term := event.NewTerm(t.nextNumber(), binary.BigEndian.Uint32(tieBreak[:])).WithPageSize(t.cfg.PageSize)
 	opening := roster.Change{Open: &roster.Opening{Cert: t.cfg.Identity.Cert, Time: t.clock.Believed() / 1000}, MarksUnlinked: true, Logged: logEnd}
+	opening.Held = t.roster.NextHolding(held)
 	if t.roster.Append(term, t.cfg.Identity.Secret, opening) != nil {
 		return false
 	}

@@ -24,7 +24,7 @@ func TestATermIsAboveAllThatWereHeardOfAndWaitsAfterBeingOvertaken(t *testing.T)
 			t.Fatal("a term is due at once")
 		}
 		now.Now.Mono += wait
-		if !terms.Due(false) || !terms.Begin(nil) {
+		if !terms.Due(false) || !terms.Begin(nil, nil) {
 			t.Fatalf("no term opens after %s", wait)
 		}
 	}
@@ -51,7 +51,7 @@ func TestALargeSiteStampsOnASampleAndGoesOnListening(t *testing.T) {
 	table := clients.NewTable(site.Roster, false)
 	terms := New(Config{Identity: site.Identity.Server, PageSize: 256, Random: rand.NewChaCha8([32]byte{})}, now, site.Roster, table)
 	for n, member := range site.Roster.Members()[:3*fairSample] {
-		if due := terms.Due(false); due != (n == fairSample) || due && !terms.Begin(nil) {
+		if due := terms.Due(false); due != (n == fairSample) || due && !terms.Begin(nil, nil) {
 			t.Fatalf("after %d reports, a term is due: %v", n, due)
 		}
 		if terms.Listening() != (n >= fairSample) {
