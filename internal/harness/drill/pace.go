@@ -20,10 +20,10 @@ const (
 	shortHopS = handset.WakeS / 2
 	// hopsInGap is about how many hops cross a long gap between two steps.
 	hopsInGap = 20
-	// stalledAfter is how long a rebuild may fetch nothing, or make nothing safe, on a quiet channel, before the
-	// drill says so and skips on.
+	// stalledAfter is how long a rebuild may fetch nothing, or make nothing safe, with the channel quiet and the
+	// server's card idle, before the drill says so and skips on.
 	stalledAfter = 20 * time.Second
-	// jammedAfter is the same on a channel that stays full, as when the phones' own dials and searches keep it so.
+	// jammedAfter is the same while either stays busy, as when the phones' own dials and searches fill the channel.
 	jammedAfter = 5 * time.Minute
 	// lastWrites is the real time that follows a rebuild, so that no skip is added to the wait of a write at its end.
 	lastWrites = 1500 * time.Millisecond
@@ -95,6 +95,11 @@ func (d *director) pressed() (pressed bool) {
 	return pressed
 }
 
+// atWork reports whether a server that has shown no progress for a time may just be waiting for the air or its card.
+func (d *director) atWork(server *stage.Server, idle, patience time.Duration) bool {
+	return min(idle, time.Since(d.busyAt), time.Since(server.CardBehindAt())) < patience && idle < jammedAfter
+}
+
 func (d *director) fetching(server *stage.Server, v *rebuildWatch) bool {
 	creditors := 0
 	opened := server.Opened()
@@ -112,7 +117,7 @@ func (d *director) fetching(server *stage.Server, v *rebuildWatch) bool {
 		patience = hopPatience
 	}
 	idle := min(server.Gauge.Idle(), time.Since(v.newcomerAt))
-	if creditors == 0 || min(idle, time.Since(d.busyAt)) < patience && idle < jammedAfter {
+	if creditors == 0 || d.atWork(server, idle, patience) {
 		return creditors > 0
 	}
 	if !v.stalled {
@@ -139,7 +144,7 @@ func (d *director) securing(server *stage.Server, v *rebuildWatch) bool {
 	if v.unsecured {
 		patience = hopPatience
 	}
-	if min(idle, time.Since(d.busyAt)) < patience && idle < jammedAfter {
+	if d.atWork(server, idle, patience) {
 		return true
 	}
 	if !v.unsecured {

@@ -53,14 +53,16 @@ type Machine struct {
 	Dir     string
 	Address string // where it really listens
 
-	process  *os.Process
-	log      string
-	orders   io.Writer
-	lines    chan string
-	exited   chan struct{}
-	loop     atomic.Int64 // the CPU time of its loop, as last reported
-	disk     atomic.Int64 // the time that its store's syncs have taken, likewise
-	skipping atomic.Bool  // as in its settings
+	process *os.Process
+	log     string
+	orders  io.Writer
+	lines   chan string
+	exited  chan struct{}
+	loop    atomic.Int64 // the CPU time of its loop, as last reported
+	disk    atomic.Int64 // the time that its store's syncs have taken, likewise
+
+	cardBehind atomic.Pointer[time.Time] // see CardBehindAt
+	skipping   atomic.Bool               // as in its settings
 
 	mu       sync.Mutex // held while settings change
 	settings rig.Settings
@@ -148,6 +150,9 @@ func (m *Machine) watch(cmd *exec.Cmd, out io.Reader, claimed func(rig.Claim)) {
 			storeDuration(&m.loop, loop)
 			storeDuration(&m.disk, disk)
 		}
+		if lines.Text() == rig.CardReport {
+			m.cardBehind.Store(new(time.Now()))
+		}
 		if answer, ok := strings.CutPrefix(lines.Text(), rig.Answer); ok {
 			select {
 			case m.lines <- answer:
@@ -223,6 +228,9 @@ func (m *Machine) Crashed() error {
 	}
 	return fmt.Errorf("the server stopped by itself: %s", strings.TrimSpace(log[max(0, len(log)-2000):]))
 }
+
+// CardBehindAt is when the server last had to wait for a slow card. It is zero if it never has.
+func (m *Machine) CardBehindAt() time.Time { return *cmp.Or(m.cardBehind.Load(), new(time.Time)) }
 
 // Usage is what the operating system has counted for a process. It is zero where that cannot be read.
 type Usage struct {

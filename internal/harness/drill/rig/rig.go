@@ -39,7 +39,8 @@ type Settings struct {
 
 	// These may change.
 	ClockOffset time.Duration
-	Skipping    bool // the radio's limits are lifted, so nothing may be learnt from how long a transfer takes
+	ClockStop   int64 // in Unix milliseconds: the calendar goes no further, unless this is zero
+	Skipping    bool  // the radio's limits are lifted, so nothing may be learnt from how long a transfer takes
 	DiskFull    bool
 	Profile     string // the file that a CPU profile is being written to; it is finished once this is empty
 	Frozen      bool   // no sync runs, so that the folder can be copied as of one instant
@@ -74,7 +75,7 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	r.settings.Store(&s)
 	cfg.Disk.SyncDelay = s.SyncDelay
 	if s.DiskMBS > 0 {
-		cfg.Disk.Throttle = card(s.DiskMBS)
+		cfg.Disk.Throttle = card(s.DiskMBS, out)
 	}
 	cfg.Server.SyncPeriod = s.SyncPeriod
 	cfg.Server.NoCustody = s.NoCustody
@@ -87,8 +88,12 @@ func Attach(cfg *serverhost.Config, first string, out io.Writer) (*Rig, error) {
 	cfg.Turn = (&loopMeter{out: out, syncing: &r.inSyncs}).turn
 	cfg.Dialer.Connect = r.connect
 	cfg.Clock = func() clock.Now {
+		current := r.settings.Load()
 		now := system()
-		offset := r.settings.Load().ClockOffset
+		offset := current.ClockOffset
+		if current.ClockStop != 0 {
+			offset = min(offset, time.Duration(current.ClockStop-now.Wall)*time.Millisecond)
+		}
 		now.Wall += offset.Milliseconds()
 		now.Skipped = offset - s.ClockOffset
 		return now

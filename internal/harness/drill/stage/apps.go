@@ -42,19 +42,7 @@ func (s *Stage) OpenApps() error {
 	if err := errors.Join(s.StopAt(s.Clock.T()), s.SetSkipping(true)); err != nil {
 		return err
 	}
-	// The servers' calendars run on, and must not get far ahead of the phones'.
-	holding, release := context.WithCancel(s.ctx)
-	held := make(chan error, 1)
-	go func() {
-		var err error
-		for err == nil && drilltime.Pause(holding, briskRest) == nil {
-			err = s.setServerClocks()
-		}
-		held <- err
-	}()
-	err := s.installApps()
-	release()
-	if err := errors.Join(err, <-held, s.SetSkipping(false)); err != nil {
+	if err := errors.Join(s.installApps(), s.SetSkipping(false)); err != nil {
 		return err
 	}
 	for _, p := range s.Phones {

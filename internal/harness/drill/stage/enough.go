@@ -14,7 +14,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// syncMarginS allows for a server's calendar, which runs on for a moment when the drill's stops.
+// syncMarginS allows for times that are given in whole seconds, and for writes that were made while the calendars stood.
 const syncMarginS = 2
 
 // A lastWord is the promise that a server made just before it died, and the phones as it left them.

@@ -191,27 +191,38 @@ func (s *Stage) Crashed() (err error) {
 	return err
 }
 
-// StopAt moves every calendar on to t, and stops the drill's. With no server to answer them, the phones' timeouts
+// StopAt moves every calendar on to t, and stops it there. With no server to answer them, the phones' timeouts
 // will see that time pass too: some of it in AwaitCopies, and the rest at Run.
+//
+// The servers' calendars stop first, and start last. One that got ahead of the drill's would date a sync after writes
+// that were yet to be made, and so seem to promise them.
 func (s *Stage) StopAt(t float64) error {
+	if err := s.stopServerClocks(max(t, s.Clock.T())); err != nil {
+		return err
+	}
 	s.lastSkip = s.Clock.StopAt(t)
 	s.Air.Skip(s.lastSkip)
 	if len(s.Live()) == 0 {
 		s.unaged += s.lastSkip
 	}
-	return s.setServerClocks()
+	return s.stopServerClocks(s.Clock.T())
 }
 
-// Run has the drill's calendar go on. Those of the servers, which did not stop, are put right.
+// Run has every calendar go on.
 func (s *Stage) Run() error {
 	s.age(s.unaged)
 	s.Clock.Run()
-	return s.setServerClocks()
-}
-
-func (s *Stage) setServerClocks() error {
 	return s.adjustServers(func(server *Server, r *rig.Settings) {
 		r.ClockOffset = s.Clock.Offset() + drilltime.Seconds(server.skew)
+		r.ClockStop = 0
+	})
+}
+
+// stopServerClocks sets the servers' calendars by the drill's, and lets none pass t.
+func (s *Stage) stopServerClocks(t float64) error {
+	return s.adjustServers(func(server *Server, r *rig.Settings) {
+		r.ClockOffset = s.Clock.Offset() + drilltime.Seconds(server.skew)
+		r.ClockStop = s.Clock.Epoch.Wall(t + server.skew)
 	})
 }
 
