@@ -7,11 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/phrase"
 )
 
 // lookAt has the phone try an address that it has never been told of, since a browser cannot search the network.
-// It need not be kept: a server that admits the phone gives it its addresses.
 func (a *App) lookAt(address string) (any, error) {
 	u, err := url.Parse("https://" + strings.TrimPrefix(strings.ToLower(strings.TrimSpace(address)), "https://"))
 	if err != nil || u.Hostname() == "" || strings.HasSuffix(u.Host, ":") {
@@ -21,6 +22,7 @@ func (a *App) lookAt(address string) (any, error) {
 		return nil, phrase.Error("refusal.address")
 	}
 	a.typed = []string{"https://" + u.Host}
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { p.GiveAddress(a.typed[0]) })
 	return nil, nil
 }
 

@@ -144,6 +144,7 @@ func (a *App) adopt(p *phone.Phone) {
 	a.subscription = subscription{}
 	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
 	a.void = p.Roster().Void()
+	a.typed = p.GivenAddresses()
 }
 
 // files opens the chart cache when it is first wanted, which is after the board has been drawn.
