@@ -55,7 +55,11 @@ test("a rebuild with records lost", async (t) => {
     await restart(); // each start closes a page
   }
   // These join only now, so that each has whole pages or none. A phone that was there while they were written keeps whichever
-  // new records and indexes it was chosen to copy.
+  // new records and indexes it was chosen to copy. So may one that syncs before the others have their shares.
+  await eventually(() => {
+    const { phones_counted: counted, never_freshest: neverSynced } = status().if_server_died;
+    assert.deepEqual({ counted, neverSynced }, { counted: gone.length, neverSynced: [] });
+  });
   await enrol("survivor");
   lostPhones.push(await enrol("mislaid"));
   gone.push("mislaid");
@@ -86,11 +90,21 @@ test("a rebuild with records lost", async (t) => {
     await page.locator(".standing h1", { hasText: "Some records are missing" }).waitFor();
   });
 
-  const { missing, checkpoint } = status();
+  const { missing, checkpoint, pages } = status();
+  assert.deepEqual(
+    pages.filter((/** @type {any} */ { known, held }) => known !== held),
+    [],
+    "the survivor has the index of a lost page",
+  );
   const lost = missing.toLocaleString("en");
   const back = site.run("export", "--partial").split("\n").filter(Boolean);
-  const patients = batches * patientsInBatch - new Set(back.map((line) => JSON.parse(line).key)).size;
-  assert.deepEqual([missing, missing], [total - back.length, patients * (notesEach + 1)]);
+  /** How many records of each chart are back. @type {Map<string, number>} */
+  const charts = new Map();
+  for (const { key } of back.map((line) => JSON.parse(line))) charts.set(key, (charts.get(key) ?? 0) + 1);
+  const patients = batches * patientsInBatch - charts.size;
+  // A server that stands still begins a new page, so a chart can be on two, and only partly back.
+  const partlyBack = [...charts.values()].filter((records) => records < notesEach + 1).length;
+  assert.equal(missing, total - back.length);
   assert.ok(patients >= patientsInBatch, `only ${missing} records were lost`);
 
   /** @param {string} verdict How the report's sentence about the checkpoint ends. */
@@ -99,7 +113,8 @@ test("a rebuild with records lost", async (t) => {
     await press(page, "The rebuild's report");
     await sees(new RegExp(`^Not proved.* of the ${total.toLocaleString("en")} records .*, ${lost} ${verdict}`));
     await sees(checkpoint.code);
-    await sees(`${lost} records, in ${patients} charts. Patients in care who lack records: not known.`);
+    const inCare = partlyBack === 0 ? "not known" : `not known; at least ${partlyBack}`;
+    await sees(`${lost} records, in ${patients + partlyBack} charts. Patients in care who lack records: ${inCare}.`);
     await sees(`Of ${patients} patients, too little is back to tell`);
     assert.equal(await page.locator(".proof .good").count(), 0);
     await press(page, "The full list");

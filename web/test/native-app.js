@@ -1,8 +1,8 @@
 // The engine of one test phone, when the tests run against `lifeboat phone app` in place of the browser's own engine.
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { basename, dirname } from "node:path";
 import { createInterface } from "node:readline";
+import { launch } from "./programs.js";
 import { binary } from "./site.js";
 
 /** Whether this run is against the native host: it was started by one of the files in on-native/, which import the tests. */
@@ -25,11 +25,10 @@ export class NativeApp {
     this.data = data;
     this.command = ["phone", "app", "--data", data, "--zone", zone, `--test-no-hub=${!hub}`];
     if (budget) this.command.push(`--budget=${budget}`);
-    process.on("exit", () => this.#process?.kill("SIGKILL"));
   }
 
   async start() {
-    const started = spawn(binary, this.command, { stdio: ["ignore", "pipe", "ignore"] });
+    const started = launch(binary, this.command, "pipe");
     this.#process = started;
     for await (this.url of createInterface(started.stdout)) return this;
     throw new Error("lifeboat phone app did not start");

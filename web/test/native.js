@@ -1,12 +1,13 @@
 // A native phone, for browsers to use as their hub.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { nativeHost } from "./native-app.js";
 import { Phone } from "./phone.js";
 import { reserveAddress } from "./port.js";
+import { launch } from "./programs.js";
 import { binary, eventually } from "./site.js";
 import { storedText } from "./stored.js";
 /** @import { TestContext } from "node:test" */
@@ -28,11 +29,10 @@ export class NativePhone {
     this.options = options;
     const link = site.run("invite", "--name", name, "--ward", "A");
     execFileSync(binary, ["phone", "join", "--data", this.data, link], { stdio: "pipe" });
-    process.on("exit", () => this.#process?.kill("SIGKILL"));
   }
 
   start() {
-    this.#process = spawn(binary, ["phone", "run", "--data", this.data, ...this.options], { stdio: "ignore" });
+    this.#process = launch(binary, ["phone", "run", "--data", this.data, ...this.options]);
     return this;
   }
 

@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
 import { reserveAddress } from "./port.js";
+import { watch } from "./programs.js";
 
 /** The repository. */
 export const root = fileURLToPath(new URL("../..", import.meta.url));
@@ -97,14 +98,16 @@ export class Site {
    * @param {...string} args
    */
   async #spawn(ready, ...args) {
-    const server = spawn(this.binary, args);
-    process.on("exit", () => server.kill("SIGKILL"));
+    let own = "";
+    const server = watch(spawn(this.binary, args), () => own);
     this.#server = server;
-    const from = this.log.length;
-    for (const stream of [server.stdout, server.stderr]) stream.on("data", (text) => (this.log += text));
-    return eventually(
-      () => ready.exec(this.log.slice(from))?.[1] ?? assert.fail(`the server has not started: ${this.log}`),
-    );
+    for (const stream of [server.stdout, server.stderr]) {
+      stream.on("data", (text) => {
+        own += text;
+        this.log += text;
+      });
+    }
+    return eventually(() => ready.exec(own)?.[1] ?? assert.fail(`the server has not started: ${this.log}`));
   }
 
   /**

@@ -1,8 +1,8 @@
 // Fills a site from a command-line phone, and compares an app's ward with the server's.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
+import { launch } from "./programs.js";
 import { binary, eventually } from "./site.js";
 /** @import { Phone } from "./phone.js" */
 /** @import { Site } from "./site.js" */
@@ -14,12 +14,9 @@ import { binary, eventually } from "./site.js";
  */
 export async function commandLinePhone(site, name, budget = "1GB") {
   const data = ["--data", join(site.folder, name)];
-  await once(spawn(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]), "exit");
-  const phone = spawn(binary, ["phone", "run", ...data, "--budget", budget, "--sync", "5s"], {
-    stdio: ["pipe", "ignore", "ignore"],
-  });
-  process.on("exit", () => phone.kill());
-  return phone;
+  const [status] = await once(launch(binary, ["phone", "join", ...data, site.run("invite", "--name", name)]), "exit");
+  assert.equal(status, 0, `${name} could not join`);
+  return launch(binary, ["phone", "run", ...data, "--budget", budget, "--sync", "5s"]);
 }
 
 /**
