@@ -103,14 +103,15 @@ func tryStandby(ctx context.Context, dir, address string) (status serverhost.Sta
 	ended := make(chan error, 1)
 	go func() { ended <- host.Run(running) }()
 	status.State = serverhost.StandbyAlone
-	deadline := time.Now().Add(findWithin)
-	for status.State != server.StandbyReady && time.Now().Before(deadline) && wake.After(ctx, 50*time.Millisecond) {
+	const step = 50 * time.Millisecond
+	// It counts steps, so that a pause of this machine does not use up the time.
+	for left := findWithin; status.State != server.StandbyReady && left > 0 && wake.After(ctx, step); left -= step {
 		now := host.Role().Standby
 		if now == nil || now.State == serverhost.StandbyAlone {
 			continue
 		}
 		if status.State == serverhost.StandbyAlone {
-			deadline = time.Now().Add(tryWithin)
+			left = tryWithin
 		}
 		status = *now
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 )
@@ -129,4 +130,15 @@ func TestARestartGoesByWhenLeaversWereLastHeard(t *testing.T) {
 	s.pass(25 * time.Hour)
 	s.syncAll()
 	s.expectNothingReadable()
+}
+
+func TestTheChartsInUseAreStillKnownInANewTerm(t *testing.T) {
+	s := newSite(t, server.Config{Care: clinic.Care{}}, make([]phone.Config, 3)...)
+	must(s.server.Submit("k", triage("red")))
+	s.server.CurrentCharts() // which asks for a list
+	s.run(time.Second)
+	s.freeze(0)
+	if s.server.CurrentCharts() == nil {
+		t.Error("the server cannot name the current charts")
+	}
 }

@@ -57,8 +57,11 @@ func TestARehearsalRestsOnThePhonesAloneAndChangesNothing(t *testing.T) {
 	if got := server.rehearse(); !got.Matches || got.Phones != 6 || got.Entries != writes || got.Seconds == 0 || len(got.Lost) > 0 {
 		t.Errorf("with every phone: %+v", got)
 	}
-	if after := server.await("whole", writes); after.Fingerprint != before.Fingerprint || server.term() != term {
+	if after := server.await("whole", writes); after.Fingerprint != before.Fingerprint {
 		t.Errorf("the site went from %+v to %+v", before, after)
+	}
+	if server.term() != term { // only a pause may have changed it
+		server.awaitLog("has stood still")
 	}
 	if _, err := os.Stat(filepath.Join(server.dir, "scratch")); err == nil {
 		t.Error("the scratch copy is still there")

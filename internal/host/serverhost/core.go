@@ -27,6 +27,7 @@ const (
 // workers run its jobs. The first never waits for a sync or a peer, nor long for a read.
 type core struct {
 	clock   clock.Source
+	log     *slog.Logger
 	commits *committer
 	inputs  chan func(*server.Server)
 	jobs    chan server.Job
@@ -63,7 +64,7 @@ type hooks struct {
 func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
-		clock: source, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
+		clock: source, log: log, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
 		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
 		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}

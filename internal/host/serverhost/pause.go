@@ -33,6 +33,9 @@ func (c *core) noticePause() {
 	if !paused && !c.commits.stalled() {
 		return
 	}
+	if paused {
+		c.log.Info("the server has stood still, and goes on in a new term")
+	}
 	if c.hasPeers() {
 		c.server.Interrupted(c.clock(), lookAgain)
 	} else if paused {

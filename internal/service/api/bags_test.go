@@ -5,9 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/model/clock"
 )
 
 func TestAChartSaysThatItsBloodCouldNotBeChecked(t *testing.T) {
@@ -15,6 +13,7 @@ func TestAChartSaysThatItsBloodCouldNotBeChecked(t *testing.T) {
 	s := newSite(t, 4, server.Config{PageSize: 4, NoCustody: true})
 	s.write(0, `{"type":"blood_unit","key":"WBB-1-RC","kind":"blood_receive","body":{"group":"A+","product":"red_cells"}}`)
 	s.write(0, slices.Repeat([]string{line("old", "note", `{}`)}, 3)...)
+	first := s.endPage()
 	s.syncAll()
 	s.write(1, line("P-1", "register", `{"admit":true,"blood_group":"O+"}`), line("P-2", "register", `{"admit":true}`),
 		`{"type":"patient","key":"P-1","kind":"transfusion","also":[{"type":"blood_unit","key":"WBB-1-RC"}],"body":{}}`)
@@ -22,17 +21,7 @@ func TestAChartSaysThatItsBloodCouldNotBeChecked(t *testing.T) {
 	s.await(v1+"status", fields{"events": "7", "unsafe": "0"})
 	s.await(v1+"charts/patient/P-1", fields{"partial": "false", "patient.alerts": "mismatch"})
 
-	s.stopOnceOutboxesAreEmpty()
-	for _, host := range s.phones {
-		host.Do(func(p *phone.Phone, _ clock.Now) {
-			for _, it := range slices.Clone(p.RunStore().Items()) {
-				if it.Span.From <= 4 {
-					p.RunStore().Remove(it)
-				}
-			}
-		})
-	}
-	s.replace()
+	s.replaceWithout(first)
 	s.awaitHeard(fields{"state": "gaps", "missing": "4"})
 	s.await(v1+"charts/patient/P-1", fields{"partial": "true", "lacks": "wrong or unfit blood may not show"})
 	s.expect(request{path: v1 + "charts/patient/P-1?complete"}, http.StatusServiceUnavailable, nil)

@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/rescue"
 )
 
@@ -22,27 +21,18 @@ func withAnAbsentPage(t *testing.T) (_ *site, export string) {
 	const page = 4
 	s := newSite(t, 4, server.Config{PageSize: page})
 	s.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"red"}`)}, page)...)
+	first := s.endPage()
 	s.syncAll()
 	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
-	return s, s.loseFirstPage(page)
+	return s, s.loseFirstPage(first)
 }
 
 // loseFirstPage rebuilds a site of two pages without the first, and gives an export from before that.
-func (s *site) loseFirstPage(page uint32) (export string) {
+func (s *site) loseFirstPage(first event.Spans) (export string) {
 	s.await(v1+"status", fields{"events": "8", "unsafe": "0"})
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, settledGreen)
 	export = s.do(request{path: v1 + "export"}).Body.String()
-	s.stopOnceOutboxesAreEmpty()
-	for _, host := range s.phones {
-		host.Do(func(p *phone.Phone, _ clock.Now) {
-			for _, it := range slices.Clone(p.RunStore().Items()) {
-				if it.Span.From <= page {
-					p.RunStore().Remove(it)
-				}
-			}
-		})
-	}
-	s.replace()
+	s.replaceWithout(first)
 	s.awaitHeard(fields{"state": "gaps", "events": "4", "missing": "4"})
 	return export
 }
@@ -83,12 +73,13 @@ func TestAnOutsideWriteThatIsImportedAsNewIsStillReplacedAndKeepsItsKey(t *testi
 	for _, category := range []string{"black", "green", "yellow", "red"} {
 		s.triageFromOutside(category)
 	}
+	first := s.endPage()
 	s.await(v1+"status", fields{"events": "4", "unsafe": "0"})
 	s.syncAll()
 	for _, category := range []string{"Red", "Yellow", "Black", "Green"} {
 		s.triageFromOutside(category)
 	}
-	check(s.importOwn(s.loseFirstPage(page), true))
+	check(s.importOwn(s.loseFirstPage(first), true))
 	s.triageFromOutside("red")
 	s.expect(request{path: v1 + "status"}, 200, fields{"events": "8"})
 	s.expect(request{path: v1 + "charts/patient/P-1?partial"}, 200, settledGreen)

@@ -15,9 +15,10 @@ func withALostOrder(t *testing.T) (s *site, export string) {
 	s = newSite(t, 4, server.Config{PageSize: page, Care: clinic.Care{}}) // without Care, the counts of a lost page name no chart
 	s.write(0, line("P-2", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-2", "drug_dose", `{"drug":"gentamicin"}`),
 		line("P-3", "drug_order", `{"drug":"gentamicin","every_h":6}`), line("P-3", "note", `{"text":"last"}`))
+	first := s.endPage()
 	s.syncAll()
 	s.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page)...)
-	return s, s.loseFirstPage(page)
+	return s, s.loseFirstPage(first)
 }
 
 func (s *site) expectDue(when string, want bool, keys ...string) {

@@ -13,6 +13,7 @@ func movedWithAnAbsentPage(t *testing.T) (_ *site, file, ownExport string) {
 	const page = 4
 	former := newSite(t, 3, server.Config{PageSize: page})
 	former.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"red"}`)}, page)...)
+	first := former.endPage()
 	former.syncAll()
 	former.write(1, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page-1)...)
 	former.syncAll()
@@ -22,7 +23,7 @@ func movedWithAnAbsentPage(t *testing.T) (_ *site, file, ownExport string) {
 	s := newSite(t, 4, server.Config{PageSize: page})
 	s.importLines(file)
 	s.syncAll()
-	return s, file, s.loseFirstPage(page)
+	return s, file, s.loseFirstPage(first)
 }
 
 func TestTheFileThatASiteWasMovedByIsNotImportedOverAbsentPagesUnasked(t *testing.T) {

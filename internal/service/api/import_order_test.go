@@ -193,9 +193,12 @@ func TestALateRecordKeepsItsPlaceWhenItsSuccessorIsImportedAgain(t *testing.T) {
 	}
 	yellow := event.ID{Phone: 7, Boot: 1, Counter: 1}
 	stamp("red", event.ID{Phone: 7, Boot: 2, Counter: 1}, yellow, time.Minute)
-	s.write(0, slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, 2*page-2)...)
+	greens := slices.Repeat([]string{line("P-1", "triage", `{"category":"green"}`)}, page-1)
+	s.write(0, greens...)
+	first := s.endPage()
+	s.write(0, greens...)
 	stamp("yellow", yellow, event.ID{}, 0)
-	check(s.importOwn(s.loseFirstPage(page), true))
+	check(s.importOwn(s.loseFirstPage(first), true))
 	s.expect(request{path: v1 + "charts/patient/P-2?partial"}, 200, fields{"patient.triage.category": "red", "patient.alerts": "[]"})
 }
 

@@ -20,6 +20,7 @@ func TestAHugeChartHasWhatASnapshotLendsIt(t *testing.T) {
 	s.write(0, line("in", "register", `{"name":"Amal"}`), line("in", "allergy", `{"substance":"penicillin"}`))
 	s.write(0, slices.Repeat([]string{line("other", "note", `{"text":"resting"}`)}, 160)...)
 	s.write(0, line("in", "drug_dose", `{"drug":"morphine"}`)) // so that the chart is in use
+	s.endPage()                                                // as a pause would, so that the dose is never in the tail
 	time.Sleep(3 * time.Second)                                // so that the phones keep only the index of all that, and a snapshot
 	s.syncAll()
 	s.phones[0].Close() // its outbox has everything
@@ -30,7 +31,7 @@ func TestAHugeChartHasWhatASnapshotLendsIt(t *testing.T) {
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
-	want := fields{"records": "23", "early.from_snapshot": "2", "timeline.1.body.substance": "penicillin", "timeline.22.body": "photo"}
+	want := fields{"records": "22", "early.from_snapshot": "2", "timeline.1.body.substance": "penicillin", "timeline.21.body": "photo"}
 	s.await(v1+"charts/patient/in", want)
 	s.expectSameWhenHugeAs(want, "in")
 }

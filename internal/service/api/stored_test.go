@@ -332,6 +332,8 @@ func TestAnotherReleasesSummariesAreMadeAgain(t *testing.T) {
 func TestAFirstBoardHasTheChartsInUseAndSaysWhatIsUnread(t *testing.T) {
 	t.Parallel()
 	s := withOldCharts(t)
+	s.endPage() // a page that a pause has closed does not say which of its charts changed last
+	s.write(0, line("P-1", "vitals", `{"pulse":90}`))
 	s.api.cases = indexOn(slowBackend{s.api.host}, memstore.NewFileCache())
 	s.api.cases.Pace.ChartsInAStep, s.api.cases.Pace.ShortBacklog = 1, 10
 	s.expect(request{path: v1 + "board?partial"}, 200, fields{"patients.0.key": "P-1", "unread": "10", "partial": "true", "standing.state": "rebuilding"})

@@ -148,9 +148,9 @@ func (l *Lister) InUse(now time.Duration, read event.Spans) (_ census.Shortlist,
 	return l.shortlist, l.newest().Judged(), true
 }
 
-// Shortlisted is InUse for a caller whom a list of any age will suit, if it is not partial.
+// Shortlisted is InUse for a caller whom a list of any age will suit, even an earlier term's, if it is not partial.
 func (l *Lister) Shortlisted() (_ census.Shortlist, judged event.Spans, ok bool) {
-	if !l.hasList() || l.newest().Partial() {
+	if len(l.lists) == 0 || l.newest().Partial() {
 		l.wanted = l.care != nil
 		return census.Shortlist{}, nil, false
 	}
