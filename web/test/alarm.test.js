@@ -1,6 +1,7 @@
 // What an always-on device says, and when it locks.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { measure } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 import { Storage } from "./storage.js";
@@ -59,8 +60,8 @@ test("an always-on device", async (t) => {
     await site.stop();
     await phone.press("Lock");
     await alarmSays(/./);
-    const pad = await phone.page.locator(".pad").boundingBox();
-    assert.ok(pad && pad.y + pad.height <= 780, JSON.stringify(pad));
+    const bottom = await measure(phone.page.locator(".pad"), (pad) => pad.getBoundingClientRect().bottom);
+    assert.ok(bottom > 0 && bottom <= 780, `the pad ends at ${bottom}`);
   });
 
   await t.test("locks although its clock has been set back, or stands still", async () => {

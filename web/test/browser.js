@@ -1,4 +1,5 @@
 // Starts real Chromium with a profile of its own that trusts one site's authority, as an enrolled phone does.
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { existsSync, mkdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
@@ -90,6 +91,21 @@ export const unfold = (page, text) =>
       if (!summary.parentElement.open) summary.click();
     }`),
   );
+
+/**
+ * Reads something of an element's layout. If a redrawing has replaced the element since it was found, the new one is read.
+ * @template T
+ * @param {import("playwright-core").Locator} locator
+ * @param {(element: Element) => T} read It runs in the page.
+ * @returns {Promise<T>}
+ */
+export const measure = (locator, read) =>
+  eventually(async () => {
+    const element = (await locator.elementHandle()) ?? assert.fail(`${locator} is not there`);
+    const value = await element.evaluate(read);
+    assert.ok(await element.evaluate((found) => found.isConnected), `${locator} is still being drawn again`);
+    return value;
+  });
 
 /**
  * The labels of a page's buttons, links and fields that reach past the side of the screen.

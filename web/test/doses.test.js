@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { measure } from "./browser.js";
 import { browserOnly } from "./native-app.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
@@ -184,7 +185,7 @@ test("doses, numbers and times", async (t) => {
   });
 
   await t.test("a range is drawn in order beside an Arabic name", async () => {
-    const [ten, twenty] = await a.page.locator(".card strong", { hasText: "10-20" }).evaluate((line) => {
+    const [ten, twenty] = await measure(a.page.locator(".card strong", { hasText: "10-20" }), (line) => {
       const texts = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
       while (texts.nextNode() && !texts.currentNode.textContent?.includes("10-20"));
       return ["10", "20"].map((digits) => {

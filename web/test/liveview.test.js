@@ -130,7 +130,10 @@ test("she is warned after two groups that were apart have met", async (t) => {
   await site.destroy();
   await amal.sees(inTouch);
   await treat(amal, "P-2");
-  await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*desk/); // so its hub has had the rest
+  // Only a hub's answer names a phone, so the hub has had the rest. It names the one that it has missed first.
+  await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*(bea|desk)/);
+  await amal.openChart("P-1");
+  await amal.sees(/No word from .*desk/);
   await amal.close();
   store.pause();
 

@@ -37,13 +37,18 @@ export const press = (page, name) =>
  */
 export async function openConsole(site) {
   const browser = await openProfile(join(site.folder, `operator-${site.log.length}`), site.authority);
-  const page = await browser.newPage();
-  await page.goto(`${site.url}/console/`);
-  await page.getByLabel("Kit file").setInputFiles(site.kit);
-  await press(page, "Sign in with the kit");
-  // Signing in loads the page again, and a route that a test adds in the middle of that can be lost.
-  await page.getByRole("button", { name: "Sign out" }).waitFor();
-  return page;
+  try {
+    const page = await browser.newPage();
+    await page.goto(`${site.url}/console/`);
+    await page.getByLabel("Kit file").setInputFiles(site.kit);
+    await press(page, "Sign in with the kit");
+    // Signing in loads the page again, and a route that a test adds in the middle of that can be lost.
+    await page.getByRole("button", { name: "Sign out" }).waitFor();
+    return page;
+  } catch (error) {
+    await browser.close(); // or the file's tests would never end
+    throw error;
+  }
 }
 
 /**

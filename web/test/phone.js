@@ -78,8 +78,13 @@ export class Phone {
    */
   static async enrol(site, { name, carer, ward = "A", hub, budget }) {
     const phone = await Phone.blank(site, name, { hub, budget });
-    await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
-    return phone;
+    try {
+      await phone.join(site.run("invite", "--name", name, "--ward", ward), carer);
+      return phone;
+    } catch (error) {
+      await phone.close(); // or the file's tests would never end
+      throw error;
+    }
   }
 
   /**

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { screenshot, trust } from "./browser.js";
+import { measure, screenshot, trust } from "./browser.js";
 import { Phone } from "./phone.js";
 import { eventually, Site } from "./site.js";
 import { checkedWithServer } from "./ward.js";
@@ -85,7 +85,7 @@ test("from a practice site to a real one", async (t) => {
     await phone.press("Join");
     await phone.sees("Not a join link");
     await shot("join");
-    const colours = await phone.button("Scan the code").evaluate((button) => {
+    const colours = await measure(phone.button("Scan the code"), (button) => {
       const style = button.ownerDocument.defaultView?.getComputedStyle(button);
       return [style?.color, style?.backgroundColor];
     });

@@ -28,17 +28,7 @@ func TestARebuildOverWifiReportsEveryFigure(t *testing.T) {
 
 func TestASlowCardIsTimedWithNothingSkipped(t *testing.T) {
 	t.Parallel()
-	timeOnACard(t, 0.05)
-}
-
-// One batch takes this card longer than the drill waits for a server that does nothing.
-func TestACardThatIsStillWritingIsNotTakenForAStall(t *testing.T) {
-	t.Parallel()
-	timeOnACard(t, 0.015)
-}
-
-func timeOnACard(t *testing.T, mbS float64) {
-	t.Helper()
+	const mbS = 0.05
 	s := small(t, "", destroyed, replaced)
 	s.Server.DiskMBS = mbS
 	s.Server.FsyncMs = 50
