@@ -53,6 +53,9 @@ func describeLetter(r *record.Record) phrase.Phrase {
 
 // raiseReferred raises what the referrals that were taken in leave for staff here to decide.
 func (p person) raiseReferred(in *record.Inbox, list *drugs.List) {
+	for _, begun := range p.CutReferrals(p.family.All) {
+		in.Raise(record.AlertCutReferral, phrase.Say("alert.cutReferral"), record.History{begun}, Describe).Remedy = phrase.Say("remedy.cutReferral")
+	}
 	changedBySender(in, p.History)
 	usedMeanwhile(in, p.History)
 	linkedMeanwhile(in, p.History)

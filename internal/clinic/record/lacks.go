@@ -25,6 +25,8 @@ type Doubt struct {
 	Held bool
 	// UncheckedUntil is as the function of that name gives it for the chart's alerts.
 	UncheckedUntil int64
+	// CutReferral is as HasCutReferral gives it for the chart's alerts.
+	CutReferral bool
 	// CautionsOnly is for a paper. That is read long after, and has only part of the chart, so it gives no all-clear.
 	CautionsOnly bool
 	// Now is the holder's time, if it may have records with no stamp.
@@ -45,7 +47,7 @@ func AwaitsReview(chains []event.Entity, silences ...silence.Silence) bool {
 func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	missing := slices.DeleteFunc(slices.Clone(timeline), func(r *Record) bool { return !r.Missing || r.Struck })
 	unchecked := phrase.When(d.UncheckedUntil != 0, phrase.Say("lacks.unchecked", "time", s.Clock(d.UncheckedUntil)))
-	caveat := phrase.Join(" ", unchecked, phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
+	caveat := phrase.Join(" ", phrase.When(d.CutReferral, phrase.Say("lacks.cutReferral")), unchecked, phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
 	if len(missing) == 0 {
 		return cmp.Or(caveat, phrase.When(!d.CautionsOnly, phrase.Say("lacks.nothing")))
 	}
@@ -58,7 +60,7 @@ func allergyVerdict(missing History, d Doubt) phrase.Phrase {
 		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
 	})
 	switch {
-	case doubtful || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
+	case doubtful || d.CutReferral || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")
 	case d.CautionsOnly:
 		return ""

@@ -357,7 +357,8 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		}
 	}
 	doubt.UncheckedUntil = record.UncheckedUntil(c.alerts())
-	c.Partial = c.Partial || doubt.UncheckedUntil != 0
+	doubt.CutReferral = record.HasCutReferral(c.alerts())
+	c.Partial = c.Partial || doubt.UncheckedUntil != 0 || doubt.CutReferral
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	if err := a.judgeBags(ctx, c, read); err != nil {
 		return err

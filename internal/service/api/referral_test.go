@@ -38,6 +38,16 @@ func TestAReferralIsMadeShownAndTakenInOnce(t *testing.T) {
 		fields{"records": "5", "patient.place.ward": "B", "patient.allergies.#.substance": `["latex"]`, "patient.orders.#": "0"})
 }
 
+func TestAChartWithPartOfAReferralGivesNoAllClear(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Omar","admit":true,"referred_record":"0a:1/arrival@7"}`))
+	chart := request{path: v1 + "charts/patient/P-1"}
+	s.expect(chart, http.StatusOK, fields{"partial": "true", "lacks": "only part of a referral", "patient.alerts.#.kind": `["cut_referral"]`})
+	s.expect(request{path: v1 + "board"}, http.StatusOK, fields{"patients.0.alerts.#.kind": `["cut_referral"]`})
+	s.write(0, line("P-1", "referral_received", `{"complete":true,"referred_record":"0a:1/arrival/7"}`))
+	s.expect(chart, http.StatusOK, fields{"partial": "false", "patient.alerts.#": "0"})
+}
+
 func TestARebuildingServerDoesNotDenyAPatientWhoIsToBeReferred(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})

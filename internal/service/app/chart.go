@@ -144,7 +144,8 @@ func (a *App) handover() []Chart {
 func (a *App) page(entities []event.Entity, timeline *[]*record.Record, alerts []record.Alert, q Query) Page {
 	page := Page{Earlier: max(len(*timeline)-max(q.Lines, 0), 0), States: map[event.ID]event.State{}, At: map[event.ID]int64{}}
 	page.Signed = map[event.ID]phrase.Phrase{}
-	page.Lacks, page.Complete = a.lacks(entities, *timeline, record.Doubt{UncheckedUntil: record.UncheckedUntil(alerts), CautionsOnly: q.onPaper})
+	doubt := record.Doubt{UncheckedUntil: record.UncheckedUntil(alerts), CutReferral: record.HasCutReferral(alerts), CautionsOnly: q.onPaper}
+	page.Lacks, page.Complete = a.lacks(entities, *timeline, doubt)
 	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
 	self := engine.Self.Phone

@@ -113,8 +113,14 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 		return []phrase.Phrase{notYetHeard}
 	case slices.ContainsFunc(who.Chains, c.beingGathered):
 		return []phrase.Phrase{notGathered}
+	case slices.ContainsFunc(who.Alerts, isOpenCutReferral):
+		return []phrase.Phrase{phrase.Say("lacks.cutReferral")}
 	}
 	return nil
+}
+
+func isOpenCutReferral(a record.Alert) bool {
+	return a.Kind == record.AlertCutReferral && !a.Acknowledged
 }
 
 // beingGathered reports whether a rebuild may yet bring records of a chart. It asks the server, which may have all of this one.

@@ -39,6 +39,18 @@ func TestAReferralKeepsItsWristbandOnlyIfThatIsKnownToBeUnused(t *testing.T) {
 	})
 }
 
+func TestAChartWithPartOfAReferralSaysSoOnEveryApp(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.amal.write("P-7", "register", `"body":{"name":"Kofi","admit":true,"referred_record":"0a:1/arrival@7"}`)
+		w.work(10 * time.Second)
+		for _, a := range []offline{w.amal, w.bea} {
+			if chart := a.chartOf("P-7"); chart.Complete || !strings.Contains(string(chart.Lacks), "cutReferral") || len(chart.Alerts) != 1 {
+				t.Errorf("the chart says %q, and has the alerts %v", chart.Lacks, chart.Alerts)
+			}
+		}
+	})
+}
+
 func TestTakingInAFileIsNotDecidingItsTriage(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		sender := newOffline(t)

@@ -16,10 +16,30 @@ func detailsOf(id identity.Identity) fields {
 	}
 }
 
-// arrive begins a stay, unless the patient is in care, and records their details.
-func (w *writer) arrive(ward string) {
+// detailsSuffix tells the origin of a file's changes of details from that of its arrival.
+const detailsSuffix = "/details"
+
+// arrival is the file's registration, under an origin that names the file.
+func (w *writer) arrival() Line {
 	line := w.contents.Arrival
 	line.Origin = fmt.Sprintf("%s@%d", line.Origin, w.Cover.Made)
+	return line
+}
+
+// begin names the file on the chart, if no arrival or change of details has. It does so by a registration that changes nothing.
+func (w *writer) begin() {
+	line := w.arrival()
+	arrived := w.used[copyName{line.Origin, line.Kind}]
+	if line.Origin += detailsSuffix; w.writes == 0 && !arrived && !w.used[copyName{line.Origin, line.Kind}] {
+		body := w.marks(line)
+		body[fieldPerson] = w.Cover.Person
+		w.write(record.KindRegister, body)
+	}
+}
+
+// arrive begins a stay, unless the patient is in care, and records their details.
+func (w *writer) arrive(ward string) {
+	line := w.arrival()
 	registered := len(w.here.records.Of(record.KindRegister)) > 0
 	inCare := w.chart.InCare() && w.chart.Discharged == ""
 	if !w.dead && !w.here.origins[copyName{line.Origin, line.Kind}] && (!inCare || !registered) {
@@ -39,7 +59,7 @@ func (w *writer) arrive(ward string) {
 			w.stay, w.newStay = id, true
 		}
 	}
-	if line.Origin += "/details"; registered && !w.here.origins[copyName{line.Origin, line.Kind}] {
+	if line.Origin += detailsSuffix; registered && !w.here.origins[copyName{line.Origin, line.Kind}] {
 		w.changeDetails(line)
 	}
 }

@@ -15,6 +15,7 @@
 //  7. What a file brings replaces only what its author had seen.
 //  8. Where the evidence of whose chart it is is mixed, staff are asked. If they cannot tell, the patient is taken in apart, with an
 //     alert that names the other chart.
+//  9. A chart that has only the first of a file's writes says so, until it has the rest.
 //
 // gather.go makes a file. wristbands.go finds the charts that could be the patient's, whose.go decides which is, and
 // questions.go asks where it cannot.

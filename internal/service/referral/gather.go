@@ -104,7 +104,7 @@ func (g *gatherer) ownRecords() (records record.History) {
 	}
 	for _, alert := range p.Alerts {
 		g.lacksIf(alert.Kind == record.AlertUnsorted, LacksUnsorted)
-		g.lacksIf(alert.Kind == record.AlertTooLarge || alert.Kind == record.AlertLost, LacksRecords)
+		g.lacksIf(alert.Kind == record.AlertTooLarge || alert.Kind == record.AlertLost || alert.Kind == record.AlertCutReferral, LacksRecords)
 	}
 	g.lacksIf(record.UncheckedUntil(p.Alerts) != 0, LacksRecords)
 	another := func(key string) bool { return !slices.Contains(p.Keys, key) }

@@ -34,7 +34,8 @@ type writer struct {
 }
 
 // Write records what is new, in a ward and in a carer's name. If it is cut short, planning again writes the rest.
-// The cover goes last, so a chart that has it has everything.
+// A registration that names the file goes first and the cover last, so a chart with only part of it says so (record.CutReferrals).
+// An older file has neither, since it only adds to a newer one that is here.
 func (in Intake) Write(ward, carer string, submit func(event.Write) (event.ID, error)) error {
 	return in.run(ward, carer, submit).err
 }
@@ -47,6 +48,10 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 			w.withdrawn[record.Original(l.Ends)] = true
 		}
 	}
+	if in.newest {
+		w.count(func() { w.arrive(ward) })
+		w.begin()
+	}
 	for _, twin := range in.twins {
 		body := fields{"into": in.Patient, "by": carer, record.FieldOriginSite: c.Cover.From}
 		if twin.Records == 0 {
@@ -56,7 +61,6 @@ func (in Intake) run(ward, carer string, submit func(event.Write) (event.ID, err
 	}
 	if in.newest {
 		w.pointWearersHere(carer)
-		w.count(func() { w.arrive(ward) })
 	}
 	for _, l := range c.History {
 		switch picture := c.pictureOf(l); {
