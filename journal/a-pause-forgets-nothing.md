@@ -32,11 +32,11 @@ A clock that is set back, a lost spare and an import also ended the roll call, a
 ## How long a phone has been silent
 
 The size of the site, and whether more phones are expected, went by how long this run of the server had listened. That made a phone that was heard a minute ago seem silent for a week, and a leaver seem present after each restart.
-Silence is now the time for which servers have listened since one last heard the phone: this run's, and what the newest checkpoint shows.
+Silence is now the time for which servers have listened since one last heard the phone: this run's, and what the newest checkpoint or its own disk shows.
 
 - **The calendar alone was wrong.** A site that had been shut for a week, or a laptop that had slept, would have only the phones that came back first, and would send them the history readable.
 - **Dropping long-silent phones at once after a start was wrong too.** A checkpoint that is signed just after a long sleep shows every phone as silent, and `TestANewServerSendsNoShareThatAPhoneHas` then saw 328 shares sent. They are awaited for one sync period.
 
 ## What is left
 
-A checkpoint gives contacts by the calendar. So if a site has been shut for over a week, and its server is started twice before the other shifts come, the second run takes those phones to have left.
+Earlier runs give contacts by the calendar. So if a site has been shut for over a week, and its server is started twice before the other shifts come, the second run takes those phones to have left.

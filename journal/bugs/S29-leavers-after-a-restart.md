@@ -6,8 +6,8 @@
 
 **Cause.** A phone's silence was dated from this server's start. So a leaver was expected for a day, and counted in the site's size for a week, after each.
 
-**Fix.** Silence goes by [when a server last heard the phone](../a-pause-forgets-nothing.md#how-long-a-phone-has-been-silent), which checkpoints already recorded.
+**Fix.** Silence goes by [when a server last heard the phone](../a-pause-forgets-nothing.md#how-long-a-phone-has-been-silent), which checkpoints already recorded, and which a server now [keeps on its disk](S30-last-contact-goes-back.md) too.
 
 **Test.** `TestARestartGoesByWhenLeaversWereLastHeard`.
 
-**Cost.** None known. A site with no checkpoint still goes by the start.
+**Cost.** None known.

@@ -31,6 +31,7 @@ func (s *Server) mirrorOf(p *wire.Proof) *client {
 func (s *Server) setReady(h *client, ready bool) {
 	if h.Ready != ready {
 		h.Ready = ready
+		s.contacts.Keep(h)
 		if ready || s.rebuild.planner.Busy() {
 			s.rebuild.fetcher.Resurvey()
 		}

@@ -246,7 +246,7 @@ func (s *Server) loadUpkeep() {
 	u.repairer = repair.New(s.now.Mono, s.history, u.compactor, &s.damage)
 	u.signers = repair.FindLostSigners(s.history)
 	u.accounts = sharebook.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
-	u.accounts.SilentBetween, u.accounts.AwaitingReports = s.checkpoints.SilentBetween, s.awaitingReports
+	u.accounts.SilentBetween, u.accounts.AwaitingReports = s.silentBetween, s.awaitingReports
 	u.large = sharebook.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)
 	u.shares = sharebook.NewShares(u.large, s.cfg.Random)
 	u.shares.AirWanted, u.shares.Airtime = s.fetchingPictures, s.airtimeTo

@@ -142,3 +142,23 @@ func TestTheChartsInUseAreStillKnownInANewTerm(t *testing.T) {
 		t.Error("the server cannot name the current charts")
 	}
 }
+
+func TestARestartKeepsTheLastContactOfAPhoneThatLeftInARebuild(t *testing.T) {
+	s := datedSite(t)
+	must(s.phones[0].Write(s.now, pressure(125)))
+	s.syncAll()
+	s.run(10 * time.Second)
+	s.replace()
+	s.restartDated()
+	s.connect(s.phones[0])
+	s.run(3 * time.Second)
+	s.unplug(s.phones[0])
+	left := s.server.Status().Phones[0].LastContact
+	s.run(time.Second)
+	s.restartDated()
+	s.run(2 * time.Second)
+	unheard := must(s.server.UnheardPhones(0))
+	if got := s.server.Status().Phones[0].LastContactBefore; !got.Equal(left) || !unheard[0].SilentSince.Equal(left.Truncate(time.Second)) {
+		t.Errorf("it left at %s; the status says %s, and the list of unheard phones %s", left, got, unheard[0].SilentSince)
+	}
+}

@@ -124,6 +124,7 @@ type Server struct {
 	door        admission.Door
 	// checkpoints outlives a reload, since it knows which were signed before the server started.
 	checkpoints *checkpoints.Keeper
+	contacts    *clients.Contacts
 	watcher     func(Standing, func() int) // see WatchStanding
 	memory
 }
@@ -151,6 +152,7 @@ func Open(st store.Store, fileCache store.FileCache, cfg Config, now clock.Now) 
 	members.TrustKit(cfg.Identity.Cert.Lineage)
 	runs := runstore.Open(st)
 	s.checkpoints = checkpoints.Open(st, cfg.Identity, s.directoryKey, cfg.SyncPeriod)
+	s.contacts = clients.OpenContacts(st)
 	s.load(members, runs)
 	s.considerTerm()
 	return s, nil

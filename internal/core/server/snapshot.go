@@ -24,8 +24,8 @@ func (s *Server) absentees() (absent []report.Absentee) {
 	for _, m := range s.roster.Members() {
 		h := s.clients.Line(m.Line)
 		if h == nil {
-			contact, pages := s.checkpoints.LastContact(m.Line)
-			absent = append(absent, report.Absentee{Member: m, Contact: contact, Whole: pages})
+			_, pages := s.checkpoints.LastContact(m.Line)
+			absent = append(absent, report.Absentee{Member: m, Contact: s.contactBefore(m.Line), Whole: pages})
 		} else if !h.Ready {
 			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.HandedOver(), Whole: h.Holdings.Whole})
 		}

@@ -48,7 +48,7 @@ func (s *Server) phoneStatuses() []PhoneStatus {
 	for _, m := range s.roster.Members() {
 		h := s.clients.Line(m.Line)
 		p := report.PhoneOf(m, h)
-		p.LastContactBefore, _ = s.checkpoints.LastContact(m.Line)
+		p.LastContactBefore = s.contactBefore(m.Line)
 		p.Sending = p.Online && s.uploading(func(u *upload) bool { return u.session == h.Session })
 		if until, brought := s.writes.holders.Tally().KnownUntil[m.Line]; brought && !p.Heard {
 			p.KnownUntil = time.UnixMilli(min(max(until, 0), s.clock.Present())).UTC()

@@ -67,7 +67,7 @@ type PhoneStatus struct {
 	Retired     bool        `json:"retired"`  // it has, and is revoked too
 	WrittenOff  bool        `json:"written_off"`
 	LastContact time.Time   `json:"last_contact,omitzero"` // with this server, since it started
-	// LastContactBefore is with an earlier server, by the newest checkpoint that a phone has brought.
+	// LastContactBefore is with an earlier server or run, by this one's disk or the newest checkpoint that a phone has brought.
 	LastContactBefore time.Time `json:"last_contact_before,omitzero"`
 	// CopiedLocked is when the phone last woke by itself and synced with this server, with its screen off and on its battery.
 	CopiedLocked time.Time `json:"copied_locked,omitzero"`

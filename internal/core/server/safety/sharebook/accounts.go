@@ -203,8 +203,11 @@ func (a *Accounts) silence(line event.PhoneID, h *clients.Client) time.Duration 
 	if h != nil && (h.Counted || heard.UnixMilli() <= h.Contact) {
 		return h.Silence(a.clock.Now)
 	}
-	sinceThen := max(0, time.UnixMilli(a.clock.Present()).Sub(until))
-	return until.Sub(heard) + min(sinceThen, a.listener.Listened())
+	now := time.UnixMilli(a.clock.Present())
+	if until.After(now) { // that server's clock was fast, or this one's is slow
+		return max(min(now.Sub(heard), until.Sub(heard)), a.listener.Listened())
+	}
+	return until.Sub(heard) + min(now.Sub(until), a.listener.Listened())
 }
 
 // replacing is how many newcomers could each stand for a phone that came a day or more before them. A leaver may work
