@@ -67,12 +67,17 @@ func (d Dialer) DialPath(ctx context.Context, url, path string) (*Conn, error) {
 }
 
 // DialTLS opens a TLS connection to a peer that has yet to prove itself, by signing the connection's Binding.
+// It has DialTimeout to be answered, and as long again for the handshake.
 func (d Dialer) DialTLS(ctx context.Context, network, address string) (net.Conn, error) {
-	raw, err := d.knock(ctx, network, address)
+	conn, err := d.dialInTime(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return startTLS(ctx, raw)
+	if err := conn.SetDeadline(time.Time{}); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // dialInTime is DialTLS for a link. The handshakes have their whole time however late the answer came, or a phone that

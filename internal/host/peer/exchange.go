@@ -46,24 +46,26 @@ func (w *Watcher) claim(standing Standing) Claim {
 }
 
 // ask introduces this server to the one at url, and returns that one's claim.
-func (w *Watcher) ask(ctx context.Context, url string) (Claim, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
+func (w *Watcher) ask(ctx context.Context, url string, way *path) (claim Claim, _ error) {
 	standby := w.cfg.Standby != nil && w.cfg.Standby()
 	introduction, err := seal(w.claim(Standing{Standby: standby, Mirror: w.cfg.Mirror}), w.cfg.Identity, unbound)
 	if err != nil {
 		return Claim{}, err
 	}
-	response, err := post(ctx, w.transport, url+Path, introduction)
-	if err != nil {
-		return Claim{}, err
-	}
-	defer response.Body.Close()
-	binding, err := link.Binding(response.TLS)
-	if err != nil {
-		return Claim{}, err
-	}
-	return open(response.Body, w.cfg.Identity.Site, binding)
+	err = way.time(ctx, func(ctx context.Context) error {
+		response, err := post(ctx, w.transport, url+Path, introduction)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		binding, err := link.Binding(response.TLS)
+		if err != nil {
+			return err
+		}
+		claim, err = open(response.Body, w.cfg.Identity.Site, binding)
+		return err
+	})
+	return claim, err
 }
 
 // post gives the response only if its status is 200.

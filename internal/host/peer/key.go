@@ -38,18 +38,20 @@ func KeyHandler(give func(context.Context, unlock.Request) ([]byte, error)) http
 }
 
 // AskKey puts a request to the server at url, and returns its answer.
-func AskKey(ctx context.Context, dialer link.Dialer, url string, request unlock.Request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
+func AskKey(ctx context.Context, dialer link.Dialer, url string, request unlock.Request) (answer []byte, _ error) {
 	dial := func(_ context.Context, network, address string) (net.Conn, error) {
 		return dialer.DialTLS(ctx, network, address)
 	}
-	response, err := post(ctx, &http.Transport{DialTLSContext: dial, DisableKeepAlives: true}, url+KeyPath, pack.Encode(request))
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	return io.ReadAll(io.LimitReader(response.Body, maxClaimSize))
+	err := new(path).time(ctx, func(ctx context.Context) error {
+		response, err := post(ctx, &http.Transport{DialTLSContext: dial, DisableKeepAlives: true}, url+KeyPath, pack.Encode(request))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		answer, err = io.ReadAll(io.LimitReader(response.Body, maxClaimSize))
+		return err
+	})
+	return answer, err
 }
 
 // Introduced gives the address in a claim that a server of the site has posted to Path.

@@ -20,7 +20,6 @@ const (
 	askEvery = 500 * time.Millisecond
 	// askRarely is how often a mirror is asked, and asks while it is at rest.
 	askRarely  = 15 * time.Minute
-	askTimeout = 3 * time.Second
 	maxWatched = 64
 )
 
@@ -46,6 +45,8 @@ type Sighting struct {
 	Claim
 	Address string    // where it was asked
 	At      time.Time // when it answered
+	// Trip is how long its answers take. The next one comes that much later than it would over a cable.
+	Trip time.Duration
 }
 
 // A Watcher keeps asking each server that it knows of, and answers those that ask.
@@ -76,11 +77,9 @@ func NewWatcher(cfg Config) *Watcher {
 	return w
 }
 
-// dial has a deadline of its own, since a transport lets a dial outlive its request.
+// dial ends with the watcher, since a transport lets a dial outlive its request.
 func (w *Watcher) dial(_ context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(w.ctx, askTimeout)
-	defer cancel()
-	return w.cfg.Dialer.DialTLS(ctx, network, address)
+	return w.cfg.Dialer.DialTLS(w.ctx, network, address)
 }
 
 // Close ends the asking.
@@ -116,7 +115,7 @@ func (w *Watcher) Try(urls ...string) {
 }
 
 func (w *Watcher) try(url string) {
-	if _, err := w.ask(w.ctx, url); err == nil {
+	if _, err := w.ask(w.ctx, url, &path{}); err == nil {
 		w.Watch(url)
 	}
 	w.mu.Lock()
@@ -133,13 +132,14 @@ func (w *Watcher) Addresses() []string {
 
 func (w *Watcher) watch(url string, asked func()) {
 	defer asked()
+	var way path
 	for first, answering := true, false; ; first = false {
-		claim, err := w.ask(w.ctx, url)
+		claim, err := w.ask(w.ctx, url, &way)
 		switch {
 		case claim.Process == w.process || w.ctx.Err() != nil:
 			return
 		case err == nil:
-			w.saw(Sighting{Claim: claim, Address: url, At: time.Now()})
+			w.saw(Sighting{Claim: claim, Address: url, At: time.Now(), Trip: way.trip()})
 			if !answering {
 				w.cfg.Log.Info("another server answers", "peer", url, "leading", claim.Leading)
 			}
@@ -217,8 +217,9 @@ func (w *Watcher) isDisowned(s Sighting) bool {
 }
 
 // Since returns the last sighting at each address that has answered since t, but for those of disowned servers.
+// It allows each server its Trip, so that one that is far off does not seem silent between two answers.
 func (w *Watcher) Since(t time.Time) []Sighting {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Before(t) || w.isDisowned(s) })
+	return slices.DeleteFunc(slices.Collect(maps.Values(w.sightings)), func(s Sighting) bool { return s.At.Add(s.Trip).Before(t) || w.isDisowned(s) })
 }

@@ -23,6 +23,8 @@ const (
 	silence = 3 * time.Second
 	// silenceJitter keeps two spares from taking over together.
 	silenceJitter = 700 * time.Millisecond
+	// tripsToRedial is how many round trips pass between the loss of a link and the leader's next word. A spare waits that much longer.
+	tripsToRedial = 4
 	// longestLook is the most silence that a spare counts from one look to the next.
 	longestLook = 500 * time.Millisecond
 )
@@ -30,11 +32,15 @@ const (
 // follow keeps a full copy of the server at leader, and hands it what it lacks, until ctx ends or it is time to take
 // over: the leader has gone silent, is revoked or has a far slower disk, or more phones are stranded here than it has.
 func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err error) {
-	patience := silence + rand.N(silenceJitter)
+	onCable := silence + rand.N(silenceJitter)
+	patience := onCable
 	watch := silenceWatch{looked: time.Now()}
 	err = h.mirrorUntil(ctx, leader, func(r role, heard *pulse) bool {
 		now := time.Now()
 		sighting, led := h.ledSince(r.mirror, leader, now.Add(-patience))
+		if led {
+			patience = onCable + tripsToRedial*sighting.Trip
+		}
 		standing := sighting.Standing
 		if h.peers.DisownedAt(leader) {
 			h.cfg.Log.Warn("the other server has been revoked; taking over", "peer", leader)
