@@ -169,7 +169,8 @@ func (s *Server) rate(h *client) {
 	wasSlow, wasMeasured := h.Slow(), h.Measured
 	h.Measured = h.Link.Measured()
 	h.Promising = m.Promising(&h.Link)
-	h.Slowness = m.Slowness(&h.Link)
+	h.Distant = h.Link.Distant()
+	h.Slowness = s.air.transfers.Air().Slowness(&h.Link) // a mirror too is held against the phones
 	if h.Slow() && !wasSlow && h.Session != nil {
 		// What it has sent is kept. If it is still the best holder, it will be asked for the rest.
 		s.endUploads(func(u *upload) bool { return u.session == h.Session && u.isHistory() })

@@ -25,6 +25,7 @@ func (s *Server) survey() {
 	}
 	s.rebuild.fetcher.Survey(s.now.Mono)
 	s.makeWayForRecords()
+	s.endUploads(func(u *upload) bool { return u.isHistory() && s.rebuild.planner.Outrun(u.pieces[0]) })
 	s.air.transfers.Wake()
 }
 

@@ -92,3 +92,34 @@ func TestARecordReachesAMirrorWhoseLinkHasStalledInAPicture(t *testing.T) {
 		t.Errorf("a second later the mirror has %d more records, and these pictures: %v", got, mirror.RunStore().Large())
 	}
 }
+
+func TestAnIdleMirrorGetsWhatWasWrittenBeforeItJoinedANewTerm(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	mirror := s.addIdleMirror()
+	s.restart()
+	s.connect(s.phones[:3]...)
+	s.write(2)
+	s.run(3 * time.Second)
+	s.connect(mirror)
+	s.expectCopiedSoon(mirror, 2)
+}
+
+func TestAMirrorsTransfersAreNotOnTheAir(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+	s.writePhotos(3, 100_000)
+	s.syncAll()
+	chunks := 0
+	s.passes = func(m wire.Message) bool {
+		if _, is := m.(*wire.Chunk); is {
+			chunks++
+			if s.server.Transferring() {
+				t.Fatal("a rehearsal would wait for the mirror")
+			}
+		}
+		return true
+	}
+	s.addMirror()
+	if s.run(time.Second); chunks == 0 {
+		t.Error("the mirror was sent nothing long")
+	}
+}

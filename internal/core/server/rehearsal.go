@@ -1,7 +1,6 @@
 package server
 
 import (
-	"lifeboat/internal/core/server/air/transfer"
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/model/event"
 )
@@ -47,15 +46,7 @@ func (s *Server) Connected() map[Conn]string {
 
 // Transferring reports whether any long message is crossing the air, or any history is to be fetched.
 func (s *Server) Transferring() bool {
-	for range s.air.transfers.Uploads() {
-		return true
-	}
-	for lane := transfer.Prompt; lane <= transfer.Routine; lane++ {
-		if s.air.transfers.Downloads(lane) > 0 {
-			return true
-		}
-	}
-	return s.wasWorking
+	return s.wasWorking || s.air.transfers.OnAir()
 }
 
 // Rehearsed is how far a rehearsal's server has got.

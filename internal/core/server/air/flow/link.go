@@ -42,6 +42,9 @@ type Link struct {
 // Measured reports whether anything is known of the link's speed.
 func (l *Link) Measured() bool { return l.cost > 0 }
 
+// Distant reports whether no answer on its present connection has been as quick as a local network's.
+func (l *Link) Distant() bool { return l.trip > farTrip }
+
 // Awake reports whether the phone's radio is sure to be listening. A dozing one hears nothing until the next beacon.
 func (l *Link) Awake(now time.Duration) bool { return l.heard > 0 && now-l.heard < awakeFor }
 

@@ -102,6 +102,12 @@ func (s *Scheduler) mediumOf(p *Peer) *Medium { return s.MediumOf(p.link, p.wire
 
 func (s *Scheduler) slow(p *Peer) bool { return s.mediumOf(p).Slow(p.link) }
 
+// OnAir reports whether any upload, or any download of records, is between the server and a phone. A mirror's take no airtime.
+func (s *Scheduler) OnAir() bool {
+	return slices.ContainsFunc(s.uploads, func(u *Upload) bool { return !u.Peer.wired }) ||
+		slices.ContainsFunc(s.downloads, func(d *download) bool { return d.lane <= Routine && !d.peer.wired && !d.peer.Stalled })
+}
+
 // Wake has the host asked for history again.
 func (s *Scheduler) Wake() {
 	s.near.stuck = false

@@ -62,7 +62,7 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 		case h == nil, h.Slow() && !c.settled:
 		case c.links.Free(h) && !h.full():
 			return piece, true
-		case h.Wired:
+		case h.onCable():
 			return Piece{}, false // the cable will soon be free, and is far quicker than the air
 		}
 		wants--

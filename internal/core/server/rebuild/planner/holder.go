@@ -18,9 +18,10 @@ type Holder struct {
 
 	Ready     bool    // connected and answering
 	Wired     bool    // what it sends does not cross the air
+	Distant   bool    // its round trip is far longer than a cable's
 	Measured  bool    // its speed is known
 	Promising bool    // its speed is not known, and may well be better than that of the measured ones
-	Slowness  float64 // how many times a good phone's airtime its bytes take
+	Slowness  float64 // how many times as long as a good phone's its bytes take
 
 	active int
 	// What it has been asked for on this connection, and has not delivered.
@@ -47,6 +48,9 @@ func (h *Holder) RetrySymbols(block share.Block) {
 
 // Slow reports whether the holder is to be used only for what no other has.
 func (h *Holder) Slow() bool { return h.Slowness > 1 }
+
+// onCable reports whether the holder is quicker than any phone, and takes no air. A mirror may instead be behind a satellite.
+func (h *Holder) onCable() bool { return h.Wired && !h.Distant && !h.Slow() }
 
 // full reports whether the holder has as many answers in hand as it keeps.
 func (h *Holder) full() bool { return h.active >= wire.MaxAnswers }
@@ -87,7 +91,7 @@ func (h *Holder) finished(piece Piece, outcome Outcome) {
 // cost ranks what a holder's bytes cost the channel.
 func (h *Holder) cost() int {
 	switch {
-	case h.Wired:
+	case h.onCable():
 		return 0
 	case h.Slow():
 		return int(h.Slowness)

@@ -99,7 +99,7 @@ func supplyOf(ready []*Holder, wanted event.Spans) supply {
 	copies := shareplan.LayersOf(wholes, narrowHolders+1)
 	s := supply{fast: unionOf(fast), twice: copies[1], coded: shareplan.LayersOf(coded, 1).Top()}
 	s.any = s.fast.Union(unionOf(slow))
-	if len(ready) > manyHolders && !slices.ContainsFunc(ready, func(h *Holder) bool { return h.Wired }) {
+	if len(ready) > manyHolders && !slices.ContainsFunc(ready, (*Holder).onCable) {
 		s.narrow = copies[0].Minus(copies.Top())
 	}
 	return s
@@ -120,7 +120,7 @@ func unionOf(all []runstore.Holdings) runstore.Holdings {
 // Survey lists again what the holders could supply of the extent, which is every position known to exist.
 func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 	p.holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return !h.Ready })
-	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.Wired })
+	p.wired = slices.DeleteFunc(slices.Clone(p.holders), func(h *Holder) bool { return !h.onCable() })
 	p.queue = nil
 	clear(p.byPage)
 	p.shortfalls = nil
