@@ -251,6 +251,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	p.exchangeTables(now)
 	p.passOnRoster()
 	p.offerRivalKeys()
+	p.reportPile()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
@@ -286,6 +287,8 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 		p.onAskOutbox(now, m)
 	case *wire.AskBlob:
 		p.onAskBlob(now, m)
+	case *wire.AskPiled:
+		p.answer(now, m.Read, wire.ReadPiled(p.store, m.Name))
 	case *wire.SyncSoon:
 		p.onSyncSoon()
 	case *wire.KeptElsewhere:
@@ -369,6 +372,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
+	case *wire.Piled:
+		return p.onPiled(m)
 	case *wire.SiteStanding:
 		return p.onSiteStanding(m)
 	case *wire.Synced:

@@ -126,6 +126,7 @@ type Phone struct {
 	sentTo      string       // where a spare last said that the leader is
 
 	siteStanding *wire.SiteStanding // a mirror's
+	pile         []share.Parked     // likewise
 
 	agreed         *trust.KitCode // see KitAgreed
 	acquaintances  *acquaintances // nil until the first note is made
@@ -171,6 +172,7 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 	p, err := open(st, cfg, identity{Site: server.Site, Secret: server.Secret})
 	if err == nil {
 		p.mirror = &server.Cert
+		p.pile = share.ParkedIn(st)
 		p.roster.TrustKit(server.Cert.Lineage)
 		p.withholdExcluded()
 	}

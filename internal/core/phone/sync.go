@@ -149,6 +149,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 		p.schedule.after = min(p.schedule.after, hubSyncPeriod)
 	}
 	p.setAsideVanished()
+	p.dropDecoded()
 	if m.More && p.sharesMoved || p.foreign.news || p.faults.lostSinceReport {
 		p.schedule.after = 0
 	}

@@ -133,7 +133,10 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 }
 
 // ParkSymbols writes out all the symbols that wait for more phones, since a file cannot be asked for them again.
-func (s *Server) ParkSymbols() { s.rebuild.fetcher.Pile.Park(math.MaxInt64) }
+func (s *Server) ParkSymbols() {
+	s.rebuild.fetcher.Pile.Park(math.MaxInt64)
+	s.writes.replicator.MirrorsLackSome()
+}
 
 // Fetching reports whether history is on its way in. A write that is stamped meanwhile may get a second stamp.
 func (s *Server) Fetching() bool {

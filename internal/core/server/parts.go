@@ -145,6 +145,7 @@ type upkeepParts struct {
 	roomTight bool // pictures have lacked room since those of patients in care were last sought
 
 	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
+	piles       clients.Notes[*session, mirroredPile]
 }
 
 // readParts answer those who read charts.

@@ -11,7 +11,7 @@ import (
 // Scraps are a phone's symbols of written-off positions that this server lacks. A rebuild fetches only those that it could use
 // now. At a mission's close the server takes the rest, so that a phone which was thought lost can still complete them.
 
-// keepsScraps reports whether phones may leave theirs with this server. Symbols pass to no other, and decode only
+// keepsScraps reports whether phones may leave theirs with this server. Symbols decode only
 // together, so that is one server: the first to have closed the mission, of those that are not revoked.
 func (s *Server) keepsScraps() bool {
 	for _, act := range s.roster.Acts() {

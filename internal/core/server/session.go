@@ -115,6 +115,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.relay.Receive(c, m)
 	case *wire.Report:
 		return s.onReport(c, m)
+	case *wire.PileHeld:
+		s.onPileHeld(c, m)
 	case *wire.Remnants:
 		c.Remnants = m.Kept
 	case *wire.LostWrite:
@@ -228,6 +230,7 @@ func (s *Server) resetSession(c *session) {
 	s.upkeep.shares.Reset(c)
 	s.upkeep.syncer.Reset(c)
 	s.upkeep.caveatsTold.Reset(c)
+	s.upkeep.piles.Reset(c)
 	s.roll.Reset(c)
 	s.relay.Reset(c)
 	s.writes.replicator.Reset(c)

@@ -31,6 +31,7 @@ func (o syncHost) End(c *session, last *wire.Synced) {
 	s := o.s
 	s.upkeep.syncer.Ending(c, last.AsOf)
 	if c.Client.Mirror != nil {
+		s.sendPile(c)
 		s.tellMirror(c)
 	}
 	last.Checkpoint = s.checkpoints.Give(c.Client)

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/server/stamping/blobs"
 	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 )
@@ -29,6 +30,7 @@ type upload struct {
 	excluded  *review.Ask       // if it is runs that a revocation excludes
 	carried   *reclaim.Ask      // if it is other phones' writes
 	blob      *blobs.Want       // if it is a picture
+	piled     *share.Parked     // if it is a share that a mirror has kept
 	directory directoryAsk      // if it is parts of the directory, or checkpoints
 	parts     directory.Holding // which those are
 }
@@ -38,7 +40,7 @@ func uploadOf(u *transfer.Upload) *upload { return u.Purpose.(*upload) }
 func (u *upload) isHistory() bool { return len(u.pieces) > 0 && !u.scraps }
 
 func (u *upload) isOutbox() bool {
-	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil && u.blob == nil
+	return !u.isHistory() && !u.scraps && u.excluded == nil && u.directory == 0 && u.carried == nil && u.blob == nil && u.piled == nil
 }
 
 // startUpload returns the read that must go in the upload's Ask, and its airtime.
@@ -98,6 +100,8 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 		s.openCarried(u.carried, answer)
 	case u.blob != nil:
 		return s.takeBlob(*u.blob, answer)
+	case u.piled != nil:
+		s.takePiled(c, answer)
 	case u.directory != 0:
 		s.takeDirectory(c.Client, u.directory, answer)
 	default:

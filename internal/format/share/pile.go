@@ -1,7 +1,6 @@
 package share
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -99,9 +98,7 @@ func (h *heap) doubtedKey(phone event.PhoneID) string {
 }
 
 func (h *heap) keyOf(phone event.PhoneID, count int) string {
-	fields := pileKey{h.block.Span, h.block.Seal, h.block.Layer, phone, uint8(count)}
-	key, _ := binary.Append([]byte(pilePrefix), binary.BigEndian, fields)
-	return string(key)
+	return Parked{Name: Name{Phone: phone, Block: h.block, Count: count}}.key()
 }
 
 func (h *heap) lacks() int {
@@ -125,23 +122,15 @@ func (h *heap) worthTrying() bool {
 // OpenPile lists the symbols that an earlier start left in a store.
 func OpenPile(st store.Store) *Pile {
 	p := &Pile{store: st, pages: map[pageLayer]*gathered{}}
-	for _, key := range slices.Sorted(maps.Keys(st.List())) {
-		var f pileKey
-		if !IsPileKey(key) {
-			continue
-		}
-		if _, err := binary.Decode([]byte(key[len(pilePrefix):]), binary.BigEndian, &f); err != nil || !f.Span.Valid() {
-			continue
-		}
-		block := Block{Span: f.Span, Seal: f.Seal, Layer: f.Layer}
-		if len(key) > len(pilePrefix)+binary.Size(f) { // it was doubted, and its phone may have erased itself since
-			g, h := p.heapFor(block)
+	for _, n := range ParkedIn(st) {
+		if n.Doubted { // its phone may have erased itself since
+			g, h := p.heapFor(n.Block)
 			g.suspect = true
-			h.doubted[f.Phone] = int(f.Count)
+			h.doubted[n.Phone] = n.Count
 			p.grown(h)
 		} else {
-			p.put(block, f.Phone, &piled{count: int(f.Count)})
-			p.of(block).unasked[f.Phone] = true
+			p.put(n.Block, n.Phone, &piled{count: n.Count})
+			p.of(n.Block).unasked[n.Phone] = true
 		}
 	}
 	for _, g := range p.pages {

@@ -43,6 +43,24 @@ func (p *Pile) Names(wanted func(Block) bool) []Name {
 	return slices.SortedFunc(maps.Keys(names), Name.Compare)
 }
 
+// Parked lists the shares that are on the disk, in order.
+func (p *Pile) Parked() (names []Parked) {
+	for _, g := range p.pages {
+		for _, h := range g.heaps {
+			for phone, s := range h.shares {
+				if s.share == nil {
+					names = append(names, Parked{Name: Name{phone, h.block, s.count}})
+				}
+			}
+			for phone, count := range h.doubted {
+				names = append(names, Parked{Name: Name{phone, h.block, count}, Doubted: true})
+			}
+		}
+	}
+	slices.SortFunc(names, func(a, b Parked) int { return cmp.Compare(a.key(), b.key()) })
+	return names
+}
+
 // Read gives a share that Names has listed, if it is still here and can be read.
 func (p *Pile) Read(name Name) (held Held, ok bool) {
 	h := p.of(name.Block).heapOf(name.Block)

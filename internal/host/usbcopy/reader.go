@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/share"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -156,7 +157,7 @@ func (r *reader) read(ctx context.Context, found foundCopy) (refused []runstore.
 		return nil, err
 	}
 	refused, err = r.handOver(ctx, runstore.Open(v))
-	return refused, errors.Join(err, r.handOverHeld(ctx, v))
+	return refused, errors.Join(err, r.handOverHeld(ctx, v), r.handOverPile(ctx, v))
 }
 
 func (r *reader) handOver(ctx context.Context, held *runstore.Store) (refused []runstore.Item, _ error) {
@@ -193,6 +194,23 @@ func (r *reader) handOver(ctx context.Context, held *runstore.Store) (refused []
 			s.ReviewCopy()
 		}
 	}))
+}
+
+// handOverPile gives the server the shares that a copy's own server had yet to decode.
+func (r *reader) handOverPile(ctx context.Context, st store.Store) error {
+	for _, name := range share.ParkedIn(st) {
+		held, ok := name.Read(st)
+		if !ok {
+			r.noteDamage(fmt.Errorf("a share of %v cannot be read", name.Block.Span))
+			continue
+		}
+		var refusal error
+		if err := r.cfg.Peek(ctx, func(s *server.Server) { _, refusal = s.ReceiveShare(held.Phone, held.Share) }); err != nil {
+			return err
+		}
+		r.noteDamage(refusal)
+	}
+	return r.cfg.Do(ctx, (*server.Server).ParkSymbols)
 }
 
 func (r *reader) lacked(ctx context.Context, items []runstore.Item) (history, excluded []runstore.Item, err error) {
