@@ -92,22 +92,18 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 
 // storeRevocations leaves in the folder the revocation of every token of a name.
 func storeRevocations(files token.Store, known control.Tokens, name string) error {
-	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return t.Name != name })
-	// Other servers have sign-ins of their own, and may have tokens that wait to be recorded.
-	wholeName := name == token.KitSession || known.Servers > 1 || known.Role.Locked
-	for i, t := range named {
-		revocation := token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true, WithOthers: wholeName || i > 0}
-		if err := files.Put(revocation); err != nil {
-			return err
-		}
+	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return roster.PlainName(t.Name) != roster.PlainName(name) })
+	// This folder may not know of them all: it may be locked or old, and other servers have sign-ins and tokens of their own.
+	if err := files.SignOutAll(name); err != nil {
+		return err
 	}
-	if wholeName {
-		if err := files.SignOutAll(name); err != nil {
+	for _, t := range named {
+		if err := files.Put(token.Token{Name: t.Name, Role: token.Role(t.Role), Hash: t.Hash, Revoked: true, WithOthers: true}); err != nil {
 			return err
 		}
 	}
 	if len(named) == 0 && name != token.KitSession && !known.Role.Locked {
-		return fmt.Errorf("no token is named %q", name)
+		return fmt.Errorf("no token is named %q; if this server has yet to hear of one, that is revoked", name)
 	}
 	return nil
 }

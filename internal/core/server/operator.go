@@ -17,13 +17,18 @@ func (s *Server) Revoke(names ...string) error {
 	if err := s.checkRevocable(names); err != nil {
 		return err
 	}
-	var phones []event.PhoneID
-	for _, name := range names {
+	var known []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		_, err := s.cancelSlips(name)
-		if m, unknown := s.members.desk.Named(name); unknown != nil || m.Revoked && !m.Held {
-			err = cmp.Or(err, s.cancelOthersSlips(name)) // no new revocation will end those
-		} else if !slices.Contains(phones, m.Phone) {
-			phones = append(phones, m.Phone)
+		switch m, unknown := s.members.desk.Named(name); {
+		case unknown != nil: // its slip may have been used, on a later copy of this disk
+			s.Commit()
+			err = cmp.Or(err, s.announce(s.members.desk.RevocationOfName(name)))
+		case m.Revoked && !m.Held: // another revocation of that phone ends no slip
+			err = cmp.Or(err, s.cancelOthersSlips(name))
+			fallthrough
+		default:
+			known = append(known, name)
 		}
 		if err != nil {
 			return err
@@ -31,8 +36,11 @@ func (s *Server) Revoke(names ...string) error {
 	}
 	defer s.spreadRoster() // once, so that each remaining phone is sent one message and not one for each revocation
 	s.recordBlindSpells(true)
-	for _, phone := range phones {
-		if err := s.record(s.revocationOf(phone)); err != nil {
+	for _, name := range known {
+		m, _ := s.members.desk.Named(name)
+		change := s.revocationOf(m.Phone)
+		change.Asked = &roster.Asked{Name: name}
+		if err := s.record(change); err != nil {
 			return err
 		}
 	}

@@ -17,26 +17,42 @@ const carersInRecord = 20
 // ChangeRole says what a phone may do from now on.
 func (s *Server) ChangeRole(name string, role roster.Role) error {
 	m, err := s.members.desk.Named(name)
-	if err != nil || m.Role == role {
+	if err != nil {
 		return err
 	}
-	change := roster.Change{Role: &roster.RoleChange{Phone: m.Phone, Role: role}}
-	if m.Role.Writes() {
-		s.Commit()
-		change.Written, change.Stamped = s.writtenBy(m.Phone), s.history.Extent
+	s.Commit() // so that the change lists all that is stamped
+	change := roster.Change{Role: &roster.RoleChange{Phone: m.Phone, Role: role}, Stamped: s.history.Extent, Asked: &roster.Asked{Name: name}}
+	if m.Role.Writes() && !role.Writes() {
+		change.Written = s.writtenBy(m.Phone)
 	}
 	return s.announce(change)
 }
 
-// ChangeCarers adds carers to the roster, replaces their PINs, or removes them.
-func (s *Server) ChangeCarers(carers []roster.Carer) error {
+// ChangeCarers adds carers to the roster, or removes them.
+func (s *Server) ChangeCarers(carers []roster.Carer) error { return s.recordCarers(carers, false) }
+
+// ChangePINs replaces the PINs of carers who are on the roster.
+func (s *Server) ChangePINs(carers []roster.Carer) error { return s.recordCarers(carers, true) }
+
+func (s *Server) recordCarers(carers []roster.Carer, onlyPINs bool) error {
 	for some := range slices.Chunk(s.withKeyedPINs(carers), carersInRecord) {
-		if err := s.record(roster.Change{Carers: some}); err != nil {
+		if err := s.record(roster.Change{Carers: some, OnlyPINs: onlyPINs}); err != nil {
 			return err
 		}
 	}
 	s.publishNoteKey()
 	s.shareActs()
+	return nil
+}
+
+// RelistCarers has carers who are on the roster stay there, though another server may have removed them. They keep their PINs.
+func (s *Server) RelistCarers(names []string) error {
+	defer s.shareActs()
+	for some := range slices.Chunk(names, carersInRecord) {
+		if err := s.record(roster.Change{Relisted: some}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -11,15 +11,29 @@ import (
 // mostDoubted is how many spans one record of the roster flags.
 const mostDoubted = 8192
 
-// RecordToken puts an API token, or its revocation, on the roster, unless that is no news.
+// RecordToken puts an API token, or its revocation, on the roster, unless it is there already.
 // One that a revoked server made is never made the site's own.
 func (s *Server) RecordToken(token roster.Token) error {
 	return s.recordToken(roster.Change{Token: &token})
 }
 
-// RecordSignOut is RecordToken for a revocation that ends all of its name that the roster lacks, and was asked for some time ago.
+// RecordTokenMade is RecordToken for a token that was made some time ago.
+func (s *Server) RecordTokenMade(token roster.Token, ago time.Duration) error {
+	return s.recordToken(roster.Change{Token: &token, Asked: s.askedBefore(ago)})
+}
+
+// RecordSignOut is RecordToken for a revocation that ends every token and sign-in of its name.
 func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
-	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()})
+	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli(), Asked: s.askedBefore(ago)})
+}
+
+// askedBefore dates an act that has waited. It is nil, which stands for now, if the clocks cannot be believed.
+func (s *Server) askedBefore(ago time.Duration) *roster.Asked {
+	at := s.clock.Agreed() - ago.Milliseconds()
+	if s.clock.Agreed() == 0 || ago < 0 || at < s.clock.Founded() {
+		return nil
+	}
+	return &roster.Asked{Time: at}
 }
 
 // NoteSignIn says that a token which is about to write is a browser's.

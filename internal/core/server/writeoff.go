@@ -22,9 +22,7 @@ func (s *Server) WriteOffPhones(names []string, off bool) error {
 		if err != nil {
 			return err
 		}
-		if change != nil {
-			changes = append(changes, *change)
-		}
+		changes = append(changes, *change)
 	}
 	if len(changes) == 0 {
 		return nil

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"lifeboat/internal/model/event"
 )
 
 // pinRounds keeps a sign-in well under a second in a slow browser. No number of rounds would protect a few digits from
@@ -54,8 +56,8 @@ func (c Carer) HasPIN(pin string, key []byte) bool {
 	return hmac.Equal(keyed.PINHash[:], c.PINHash[:]) || hmac.Equal(tried.PINHash[:], c.PINHash[:])
 }
 
-// CarerKey is the same for names that differ only in capitals and spacing. Those are one carer.
-func CarerKey(name string) string { return strings.ToLower(strings.Join(strings.Fields(name), " ")) }
+// CarerKey is the same for names that differ only in capitals, or in what cannot be seen. Those are one carer.
+func CarerKey(name string) string { return strings.ToLower(PlainName(name)) }
 
 // A Namesake is a carer who was added under the name of one who had been removed. Nothing says that they are the same person.
 type Namesake struct {
@@ -66,21 +68,39 @@ type Namesake struct {
 // Namesakes lists them all, in the order that they were added. It is the roster's own list, to be read and not kept.
 func (r *Roster) Namesakes() []Namesake { return slices.Clip(r.namesakes) }
 
-// changeCarers adds carers, gives them new PINs, or removes them.
-func (r *Roster) changeCarers(changed []Carer) {
+// changeCarers adds carers, lists them again, gives them new PINs, or removes them. Whether a carer is listed is one subject and
+// their PIN is another, so that to list them again brings back no PIN that another server has replaced.
+func (r *Roster) changeCarers(at event.Position, c *Change) {
 	if r.carers == nil {
 		r.carers, r.everCarers = map[string]Carer{}, map[string]string{}
 	}
-	for _, c := range changed {
-		key := CarerKey(c.Name)
-		if c.Removed {
-			delete(r.carers, key)
+	stays := wordOf(at, c, "listed", 0)
+	stays.yields = c.OnlyPINs
+	for _, name := range c.Relisted {
+		r.listCarer(CarerKey(name), stays)
+	}
+	for i, carer := range c.Carers {
+		key := CarerKey(carer.Name)
+		if carer.Removed {
+			r.listCarer(key, wordOf(at, c, "removed", 1))
 			continue
 		}
-		if _, listed := r.carers[key]; !listed && r.everCarers[key] != "" {
-			r.namesakes = append(r.namesakes, Namesake{Key: key, Tag: c.Salt})
+		if _, listed := r.carers[key]; !listed && r.everCarers[key] != "" && !c.OnlyPINs {
+			r.namesakes = append(r.namesakes, Namesake{Key: key, Tag: carer.Salt})
 		}
-		r.carers[key], r.everCarers[key] = c, c.Name
+		pin := wordOf(at, c, string(carer.PINHash[:]), 0)
+		pin.carer = &c.Carers[i]
+		r.everCarers[key] = r.say(subject{about: aboutPIN, name: key}, pin).carer.Name
+		r.listCarer(key, stays)
+	}
+}
+
+func (r *Roster) listCarer(key string, w word) {
+	listed := r.say(subject{about: aboutCarer, name: key}, w).value == "listed"
+	if pin, has := r.inForce(subject{about: aboutPIN, name: key}); has && listed {
+		r.carers[key] = *pin.carer
+	} else {
+		delete(r.carers, key)
 	}
 }
 

@@ -95,6 +95,8 @@ type Change struct {
 	Role *RoleChange `cbor:"240,keyasint,omitempty"`
 	// Carers are added, given new PINs, or removed.
 	Carers []Carer `cbor:"241,keyasint,omitempty"`
+	// Relisted names carers who are to stay, or to come back, with the PINs that they have.
+	Relisted []string `cbor:"351,keyasint,omitempty"`
 	// NoteKeys open restricted notes.
 	NoteKeys []NoteKey `cbor:"242,keyasint,omitempty"`
 	// Logged says how far a term's access log has come. If it goes with an Opening, that log ended there.
@@ -108,6 +110,10 @@ type Change struct {
 	// Before says what seized phones are known to have written before they were seized.
 	Before *Before `cbor:"340,keyasint,omitempty"`
 
+	// Asked goes with an act that can clash with another, and with the Enrolment or Token that such an act may bind.
+	Asked *Asked `cbor:"350,keyasint,omitempty"`
+	// OnlyPINs goes with Carers who are listed already. It brings back none that another server has removed.
+	OnlyPINs bool `cbor:"352,keyasint,omitempty"`
 	// Seized goes with a Revoke: since when the phone may have been in other hands, in Unix milliseconds.
 	Seized int64 `cbor:"341,keyasint,omitempty"`
 	// Follows goes with an Opening or a Founding. Append sets it.
@@ -145,8 +151,8 @@ type Change struct {
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
 	ErasedBoots []uint64 `cbor:"71,keyasint,omitempty"`
-	// SignedOut goes with a Token's revocation that ends all of its name that are not on the roster, such as sign-ins. It is when
-	// that was asked for, in Unix milliseconds.
+	// SignedOut goes with a Token's revocation that ends all of its name, sign-ins included. It is when that was asked
+	// for, in Unix milliseconds.
 	SignedOut int64 `cbor:"60,keyasint,omitempty"`
 	// Renewed goes with a Cancel of every slip in a name: its time, in Unix milliseconds, if two clocks agreed on that.
 	Renewed int64 `cbor:"64,keyasint,omitempty"`
@@ -255,10 +261,13 @@ type Member struct {
 	// ErasedBoots is those of the device that retired. Servers up to 0.5.0 did not record them.
 	ErasedBoots []uint64
 	Role        Role
+	FirstRole   Role
 	// WrittenAsCarer is the writes that were known of, and were not yet safe, when it stopped being a carer's phone.
 	WrittenAsCarer stretch.Ranges
 	// StampedAsCarer is the positions that were known then.
 	StampedAsCarer event.Spans
+	// StampedWithoutRole is the positions of the times when it was not a carer's phone, and that have ended.
+	StampedWithoutRole event.Spans
 	// StampedInWard is the last positions that were known when it was last written off, or given to another ward.
 	StampedInWard event.Spans
 }

@@ -88,7 +88,8 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.tokens[c.Token.Hash] = *c.Token
 	}
 	if c.Token != nil && c.SignedOut != 0 {
-		d.signOuts[c.Token.Name] = append(d.signOuts[c.Token.Name], c.SignedOut)
+		name := PlainName(c.Token.Name)
+		d.signOuts[name] = append(d.signOuts[name], c.SignedOut)
 	}
 	if c.SignIn != nil {
 		d.signIns = append(d.signIns, *c.SignIn)
@@ -122,14 +123,14 @@ func (d *decisions) apply(at event.Position, c Change) {
 
 func (c Change) byOperator() bool {
 	return c.Revoke != 0 || c.Retire != 0 || c.Close != nil || c.WriteOff != nil || c.RevokeServer != nil || c.KitChange != nil || c.Token != nil || c.Cancel != nil || c.Assign != nil ||
-		c.Role != nil || len(c.Carers) > 0 ||
+		c.Role != nil || len(c.Carers)+len(c.Relisted) > 0 ||
 		len(c.Dismiss) > 0 || len(c.Reject) > 0 || c.Standby != nil || c.Set != nil && !c.Set.Default || c.Review != nil && c.Review.Accepted || c.Founding != nil && c.Founding.Confirmed
 }
 
 // AskedFor reports whether the change is one that somebody asks for. A server makes some acts by itself: it tries its
 // standbys, publishes its keys, and ends whatever slips other servers may have made in a new slip's name.
 func (c Change) AskedFor() bool {
-	own := c.Standby != nil || c.Set != nil && c.Set.Name == SettingHandoverKey || c.Cancel != nil && c.Cancel.Slip == SlipID{}
+	own := c.Standby != nil || c.Set != nil && c.Set.Name == SettingHandoverKey || c.Cancel != nil && c.Cancel.Slip == SlipID{} && c.Asked == nil
 	return c.byOperator() && !own
 }
 
@@ -176,7 +177,7 @@ func (a Act) Untrusted(of event.Spans) event.Spans {
 }
 
 // SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
-func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[name]) }
+func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[PlainName(name)]) }
 
 // Renewals is when every invitation in a name has been cancelled, as to make a new one. It is to be read and not kept.
 func (r *Roster) Renewals(name string) []Moment { return slices.Clip(r.renewals[name]) }

@@ -17,7 +17,10 @@
 //     and gives none back (voidrules.go).
 //  5. A term's opening names the records that its server held (lineage.go). A roster that has lost part of its past
 //     therefore knows it, and a roll call from it cannot end in "whole". docs/internals/design.md has the argument.
-//  6. A record that this release cannot read changes nothing, and is kept and passed on, as the signature covers it.
+//  6. An act says when it was asked for, and which records on its subject its server held (asked.go). Of two that clash, the
+//     later stands, or the safer if the clocks cannot tell, and the other is listed (clashes.go). An act on a name also binds the
+//     phones and tokens of that name that its server had not heard of (named.go).
+//  7. A record that this release cannot read changes nothing, and is kept and passed on, as the signature covers it.
 //
 // # The bytes of a roster
 //
@@ -83,6 +86,7 @@
 //   - Key 240, a role: `[phone, role]`, with 0 for a carer, 1 for a reader and 2 for a holder.
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000
 //     rounds. After 0.7.0 it is 16 bytes of the HMAC of that, under a key that holders lack.
+//   - Key 351, carers who are listed again, and keep their PINs: their names.
 //   - Key 242, keys of restricted notes: `[[a note's salt or null, key]…]`.
 //   - Key 218, beside events that await review: `[their charts, when they were held]`, in a box under HMAC(the access
 //     log's key, `H`).
@@ -98,7 +102,7 @@
 //   - Key 32, beside a clone: true if its device may have been overwritten; the line starts as written off.
 //   - Key 33, beside any revocation: the positions that were known then; with a server's, those whose bodies were held.
 //   - Key 36, beside a phone's revocation: true if it ends a retirement.
-//   - Key 60, beside a token's revocation: when every sign-in or unrecorded token of its name was ended, in Unix milliseconds.
+//   - Key 60, beside a token's revocation: when every sign-in and token of its name was ended, in Unix milliseconds.
 //   - Key 62, beside an enrolment: its time, in Unix milliseconds.
 //   - Key 64, beside a cancellation of every slip in a name: its time, in Unix milliseconds, if two clocks agreed on it.
 //   - Key 70, beside any revocation: true if no position beyond key 33 is trusted; with a server's, that key 33 is given.
@@ -108,6 +112,10 @@
 //   - Key 341, beside a phone's revocation: when it was seized, in Unix milliseconds.
 //   - Key 228, beside a standby: the CRC-32 of the list of phones that its disk is locked against.
 //   - Key 243, beside an enrolment: the phone's role.
+//   - Key 350, beside an enrolment, a token, or an act on a setting, a phone, a carer or gaps: a map: 1, its time in Unix
+//     milliseconds, if two clocks agreed on it; 2, roster records that cover those on its subject which its server held; 3, the
+//     phone's name as the operator gave it. With a name, a cancellation of slips is that name's revocation.
+//   - Key 352, beside carers: true if it only changes their PINs.
 //   - Key 110, beside an opening: true if imports in the term mark a lost link, so that a first event with no `after` is its
 //     disk's first.
 //

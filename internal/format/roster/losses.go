@@ -71,7 +71,7 @@ type losses struct {
 	bounds map[event.PhoneID][]Bound
 }
 
-func (l *losses) apply(at event.Position, c Change) {
+func (l *losses) apply(c Change) {
 	switch {
 	case c.Blind != nil:
 		l.noteBlind(*c.Blind)
@@ -79,12 +79,14 @@ func (l *losses) apply(at event.Position, c Change) {
 		l.noteHoles(*c.Holes)
 	case c.Bounds != nil:
 		l.noteBounds(*c.Bounds)
-	case c.WriteOff != nil && c.WriteOff.Line != 0:
-		if l.goneIn == nil {
-			l.goneIn = map[event.PhoneID]event.Term{}
-		}
-		l.goneIn[c.WriteOff.Line] = at.Term
 	}
+}
+
+func (l *losses) noteGone(line event.PhoneID, in event.Term) {
+	if l.goneIn == nil {
+		l.goneIn = map[event.PhoneID]event.Term{}
+	}
+	l.goneIn[line] = in
 }
 
 func (l *losses) noteBlind(b Blind) {

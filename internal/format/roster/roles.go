@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
@@ -50,7 +49,8 @@ type RoleChange struct {
 	Role  Role
 }
 
-func (r *Roster) changeRole(change RoleChange, written stretch.Ranges, stamped event.Spans) {
+func (r *Roster) changeRole(at event.Position, c *Change) {
+	change := c.Role
 	if r.heldForRole == nil {
 		r.heldForRole = map[event.ID]bool{}
 	}
@@ -59,13 +59,39 @@ func (r *Roster) changeRole(change RoleChange, written stretch.Ranges, stamped e
 			r.heldForRole[id] = true
 		}
 	}
+	s := subject{about: aboutRole, line: change.Phone}
+	r.say(s, wordOf(at, c, change.Role.String(), int(change.Role)))
 	for i := range r.members {
 		if m := &r.members[i]; m.Phone == change.Phone {
-			m.Role = change.Role
-			m.WrittenAsCarer = m.WrittenAsCarer.Union(written)
-			m.StampedAsCarer = m.StampedAsCarer.Union(stamped)
+			r.replayRoles(m, r.words[s])
 		}
 	}
+}
+
+// replayRoles takes a phone through its roles in order, since an act that comes late may belong between two others.
+func (r *Roster) replayRoles(m *Member, roles []word) {
+	m.Role, m.WrittenAsCarer, m.StampedAsCarer, m.StampedWithoutRole = m.FirstRole, nil, nil, nil
+	for _, w := range roles {
+		c := w.change
+		switch wrote, writes := m.Role.Writes(), c.Role.Role.Writes(); {
+		case c.Asked == nil || wrote && !writes:
+			m.WrittenAsCarer = m.WrittenAsCarer.Union(c.Written)
+			m.StampedAsCarer = m.StampedAsCarer.Union(c.Stamped)
+		case !wrote && writes:
+			m.StampedWithoutRole = m.StampedWithoutRole.Union(r.stampedBefore(w).Minus(m.StampedAsCarer))
+		}
+		m.Role = c.Role.Role
+	}
+}
+
+// stampedBefore is the positions that an act lists, and all those of earlier terms, of which its server may have known only a part.
+func (r *Roster) stampedBefore(w word) (before event.Spans) {
+	for _, term := range r.terms {
+		if term < w.record.Term {
+			before = append(before, event.Span{Term: term, From: 1, To: event.MaxSeq})
+		}
+	}
+	return before.Union(w.change.Stamped)
 }
 
 // RoleForbids reports whether a write must stay out of the history until an operator accepts it, because its phone is
@@ -79,11 +105,15 @@ func (r *Roster) RoleForbids(id event.ID) bool {
 // MayWrite reports whether the phone is a carer's, and is not revoked.
 func (m *Member) MayWrite() bool { return !m.Revoked && m.Role.Writes() }
 
+// LostItsRight reports whether AfterItsRight can give anything.
+func (m *Member) LostItsRight() bool { return !m.MayWrite() || len(m.StampedWithoutRole) > 0 }
+
 // AfterItsRight is those of some positions at which a server may have stamped the phone's writes without having heard that it
 // was revoked, or was no longer a carer's.
 func (m *Member) AfterItsRight(of event.Spans) (after event.Spans) {
+	after = of.Intersect(m.StampedWithoutRole)
 	if m.Revoked {
-		after = m.Untrusted(of)
+		after = after.Union(m.Untrusted(of))
 	}
 	if !m.Role.Writes() {
 		after = after.Union(of.Minus(m.StampedAsCarer))

@@ -1,6 +1,10 @@
 package roster
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+
+	"lifeboat/internal/model/event"
+)
 
 // The names of the site's settings.
 const (
@@ -32,11 +36,17 @@ type Setting struct {
 	Default bool
 }
 
-func (r *Roster) set(s Setting) {
+// isChosen is false for a value that a server sets by itself.
+func (s *Setting) isChosen() bool { return !s.Default && s.Name != SettingHandoverKey }
+
+func (r *Roster) set(at event.Position, c *Change) {
 	if r.settings == nil {
 		r.settings = map[string]string{}
 	}
-	if !s.Default || r.settings[s.Name] == "" {
+	switch s := c.Set; {
+	case s.isChosen():
+		r.settings[s.Name] = r.say(subject{about: aboutSetting, name: s.Name}, wordOf(at, c, s.Value, 0)).value
+	case !s.Default || r.settings[s.Name] == "":
 		r.settings[s.Name] = s.Value
 	}
 }

@@ -26,5 +26,5 @@ func (r *Roster) SignIns() []SignIn { return slices.Clip(r.signIns) }
 
 // SignsOut reports whether the act ends every sign-in of a name.
 func (a Act) SignsOut(name string) bool {
-	return a.Change.SignedOut != 0 && a.Change.Token != nil && a.Change.Token.Name == name
+	return a.Change.SignedOut != 0 && a.Change.Token != nil && PlainName(a.Change.Token.Name) == PlainName(name)
 }

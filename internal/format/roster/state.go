@@ -54,6 +54,8 @@ type state struct {
 	opened      int64
 	kits
 	lineage
+	opinions
+	names map[subject]name
 	decisions
 	voidActs
 	vouched
@@ -63,6 +65,7 @@ type state struct {
 // refold starts from nothing. Revocations of servers go first, since they void other records.
 func (r *Roster) refold() {
 	r.state = state{byLine: map[event.PhoneID]int{}, byName: map[string]int{}, revoked: map[trust.Key]Revocation{}}
+	r.opinions, r.names = newOpinions(), map[subject]name{}
 	var revoking []Act
 	changes := map[event.Term][]Change{}
 	for _, term := range r.terms {
@@ -103,10 +106,16 @@ func (r *Roster) apply(at event.Position, c Change) {
 		r.applyKitChange(at, c)
 		return
 	}
+	r.fold(at, &c)
+	r.bindNames(at, &c)
+}
+
+func (r *Roster) fold(at event.Position, c *Change) {
+	r.noteSubjects(at, c)
 	if r.isVoid(at) {
-		r.applyVoid(at, c)
+		r.applyVoid(at, *c)
 	} else {
-		r.applyValid(at, c)
+		r.applyValid(at, *c)
 	}
 }
 
@@ -118,7 +127,7 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 	r.noteServer(c)
 	r.noteLogged(c)
 	r.noteLeftShares(c)
-	r.losses.apply(at, c)
+	r.losses.apply(c)
 	switch {
 	case c.Open != nil:
 		r.opened = c.Open.Time
@@ -127,7 +136,7 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
 			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
-			Early: c.Enrol.Early, Override: c.Override, Record: at, Joined: c.Joined, Role: c.EnrolledAs,
+			Early: c.Enrol.Early, Override: c.Override, Record: at, Joined: c.Joined, Role: c.EnrolledAs, FirstRole: c.EnrolledAs,
 		})
 	case c.Clone != nil:
 		if i, ok := r.byLine[c.Clone.Phone]; ok {
@@ -183,20 +192,17 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 	case c.Close != nil:
 		r.close(*c.Close)
 	case c.Assign != nil:
-		r.noteDeparture(c.Assign.Line, c.Stamped)
-		if i, ok := r.byLine[c.Assign.Line]; ok {
-			r.members[i].Ward = c.Assign.Ward
-		}
+		r.assign(at, new(c))
 	case c.Role != nil:
-		r.changeRole(*c.Role, c.Written, c.Stamped)
-	case len(c.Carers) > 0:
-		r.changeCarers(c.Carers)
+		r.changeRole(at, new(c))
+	case len(c.Carers)+len(c.Relisted) > 0:
+		r.changeCarers(at, new(c))
 	case len(c.NoteKeys) > 0:
 		r.noteKeys = append(r.noteKeys, c.NoteKeys...)
+	case c.WriteOff != nil && c.WriteOff.Line != 0:
+		r.writeOffLine(at, new(c))
 	case c.WriteOff != nil:
-		r.noteDeparture(c.WriteOff.Line, c.Stamped)
-		r.writeOff(*c.WriteOff, c.Unsent)
-		r.noteWhole(*c.WriteOff, len(c.Stamped) == 0)
+		r.writeOffGaps(at, new(c))
 	case len(c.Reached) > 0:
 		r.reached = r.reached.Union(c.Reached)
 	case len(c.Found) > 0:
@@ -211,7 +217,7 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 	case c.Dealing != nil:
 		r.noteDealing(*c.Dealing)
 	case c.Set != nil:
-		r.set(*c.Set)
+		r.set(at, new(c))
 	case c.Address != "":
 		r.addresses = slices.Insert(slices.DeleteFunc(r.addresses, func(a string) bool { return a == c.Address }), 0, c.Address)
 	}
@@ -262,37 +268,6 @@ func (r *Roster) close(c Closing) {
 		}
 	}
 }
-
-func (r *Roster) writeOff(w WriteOff, unsent stretch.Ranges) {
-	if i, ok := r.byLine[w.Line]; ok {
-		r.members[i].WrittenOff = !w.Undo
-		r.members[i].Superseded = false
-	}
-	if w.Undo {
-		r.writtenOff = r.writtenOff.Minus(w.Gap)
-		r.unsentOff = r.unsentOff.Minus(unsent)
-	} else {
-		r.writtenOff = r.writtenOff.Union(w.Gap)
-		r.givenUp = r.givenUp.Union(w.Gap)
-		r.unsentOff = r.unsentOff.Union(unsent)
-	}
-}
-
-// noteWhole follows a write-off. Those of releases up to 0.7.0 have no position.
-func (r *Roster) noteWhole(w WriteOff, old bool) {
-	r.writtenOffWhole = slices.DeleteFunc(slices.Clone(r.writtenOffWhole), func(line event.PhoneID) bool { return line == w.Line })
-	if old && !w.Undo && w.Line != 0 {
-		r.writtenOffWhole = append(r.writtenOffWhole, w.Line)
-	}
-}
-
-// WrittenOffWhole reports whether a phone was written off by a release that listed no skipped writes. That gave those up too.
-func (r *Roster) WrittenOffWhole(phone event.PhoneID) bool {
-	return slices.Contains(r.writtenOffWhole, phone)
-}
-
-// UnsentWrittenOff is the writes with no position that the operator has stopped waiting for. It is not to be changed.
-func (r *Roster) UnsentWrittenOff() stretch.Ranges { return r.unsentOff }
 
 // Members is every line, in order of enrolment. It is the roster's own list, to be read and not kept.
 func (r *Roster) Members() []Member { return slices.Clip(r.members) }

@@ -129,6 +129,11 @@ func (r *Roster) wouldChange(act Act) bool {
 		return line(c.Role.Phone, func(m Member) bool { return m.Role != c.Role.Role })
 	case len(c.Carers) > 0:
 		return slices.ContainsFunc(c.Carers, r.wouldChangeCarer)
+	case len(c.Relisted) > 0:
+		return slices.ContainsFunc(c.Relisted, func(name string) bool {
+			_, listed := r.Carer(name)
+			return !listed
+		})
 	case c.WriteOff != nil && c.WriteOff.Line != 0:
 		return line(c.WriteOff.Line, func(m Member) bool { return m.WrittenOff == c.WriteOff.Undo })
 	case c.WriteOff != nil && c.WriteOff.Undo:

@@ -58,7 +58,8 @@ var voidRules = []voidRule{
 	{field: "Close", fate: held, outOfKit: held},
 	{field: "Assign", fate: held, outOfKit: held},
 	{field: "Role", fate: held, outOfKit: held},
-	{field: "Carers", fate: held, outOfKit: held},
+	{field: "Carers", fate: held, outOfKit: held, with: []string{"OnlyPINs"}},
+	{field: "Relisted", fate: held, outOfKit: held},
 	{field: "Dismiss", fate: held, outOfKit: held},
 	{field: "Reject", fate: held, outOfKit: held},
 	{field: "Standby", fate: held, outOfKit: held, with: []string{"StandbyFull", "StandbyLock", "StandbyBars"}},
@@ -79,6 +80,9 @@ var voidRules = []voidRule{
 	{field: "Address"}, {field: "BeganSmall"}, {field: "Logged"}, {field: "Dealing"}, {field: "GroupsDealt"},
 	{field: "BarRevoked"}, {field: "RescueAddresses"}, {field: "LeftShares"},
 	{field: "Override"}, {field: "EnrolledAs"}, {field: "Joined"}, {field: "Superseded"},
+
+	// This only says whom an act binds, and each of those acts has its own fate.
+	{field: "Asked"},
 }
 
 // applyVoid folds a void record.

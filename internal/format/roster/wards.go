@@ -20,6 +20,15 @@ func Wards(members iter.Seq[Member]) (wards []string) {
 	return wards
 }
 
+func (r *Roster) assign(at event.Position, c *Change) {
+	line := c.Assign.Line
+	kept := r.say(subject{about: aboutWard, line: line}, wordOf(at, c, c.Assign.Ward, 0))
+	if i, listed := r.byLine[line]; listed && r.members[i].Ward != kept.value {
+		r.members[i].Ward = kept.value
+		r.noteDeparture(line, kept.change.Stamped)
+	}
+}
+
 // noteFormer makes new maps, since snapshots keep the old ones.
 func (r *Roster) noteFormer(wards []Assignment) {
 	former := map[event.PhoneID]string{}

@@ -26,6 +26,7 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 	}
 	var who token.Token
 	var refusal error
+	var onRoster bool
 	file, errFile := a.tokens.Find(hash)
 	notMadeHere := errors.Is(errFile, token.ErrUnknown)
 	mayYetCome := notMadeHere && a.host.GatheringRoster(ctx)
@@ -35,7 +36,7 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 		case shared.Revoked:
 			refusal = token.ErrUnknown
 		case known:
-			who = token.Token{Name: shared.Name, Role: token.Role(shared.Role)}
+			who, onRoster = token.Token{Name: shared.Name, Role: token.Role(shared.Role)}, true
 		case mayYetCome, notMadeHere && r.Highest() == 0:
 			refusal = reply.With(http.StatusServiceUnavailable, errNoRoster)
 		case errFile != nil:
@@ -46,10 +47,27 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 			refusal = token.ErrUnknown
 		}
 	})
+	if err == nil && onRoster {
+		err = a.checkStoredSignOut(ctx, who.Name)
+	}
 	if err != nil {
 		return token.Token{}, err
 	}
 	return who, refusal
+}
+
+// checkStoredSignOut refuses the roster's tokens of a name while its revocation waits in the folder to be recorded.
+func (a *api) checkStoredSignOut(ctx context.Context, name string) error {
+	request, stored := a.tokens.LatestSignOut(name)
+	if !stored {
+		return nil
+	}
+	var recorded bool
+	err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { _, recorded = r.Token(request) })
+	if err == nil && !recorded {
+		return token.ErrUnknown
+	}
+	return err
 }
 
 // writer is the token of a request that writes.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -69,7 +70,12 @@ func AddCarers(request CarerRequest, onServer OnServer) (added AddedCarers, err 
 			return AddedCarers{}, err
 		}
 	}
-	return added, onServer(func(s *server.Server) error { return s.ChangeCarers(hashed) })
+	return added, onServer(func(s *server.Server) error {
+		if request.NewPINs {
+			return s.ChangePINs(hashed)
+		}
+		return cmp.Or(s.RelistCarers(added.Unchanged), s.ChangeCarers(hashed))
+	})
 }
 
 // against sorts the request's carers into those who get a PIN and those who keep theirs.

@@ -71,7 +71,15 @@ func TokensOnDisk(dir string, keys folder.KeySource) (Tokens, error) {
 }
 
 func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time) Tokens {
-	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool { return t.Revoked || local[t.Hash].Revoked })
+	waiting := map[string]bool{} // the names whose revocations have yet to be recorded
+	for hash, file := range local {
+		if _, recorded := r.Token(hash); file.WholeName && !recorded {
+			waiting[roster.PlainName(file.Name)] = true
+		}
+	}
+	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool {
+		return t.Revoked || local[t.Hash].Revoked || waiting[roster.PlainName(t.Name)]
+	})
 	for hash, file := range local {
 		if _, known := r.Token(hash); !known && FileStands(file, r, now) {
 			live = append(live, recordOf(file))
@@ -132,16 +140,27 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 }
 
 // recordTokens logs the revocation of a name once, though it leaves a file for each token. A browser that signs out revokes nothing of the site's.
+// Revocations of names go first, so that the record of a token that was made after one says so.
 func recordTokens(s *server.Server, local map[token.Hash]token.Token) (err error) {
+	var names, others []token.Token
 	for _, file := range local {
+		if file.WholeName {
+			names = append(names, file)
+		} else {
+			others = append(others, file)
+		}
+	}
+	for _, file := range append(names, others...) {
 		record := func(s *server.Server) { err = s.RecordToken(recordOf(file)) }
 		switch {
 		case file.WholeName:
 			err = s.RecordSignOut(recordOf(file), time.Since(file.Made))
 		case file.Revoked && (file.SignIn || file.WithOthers):
 			s.OnBehalfOf(server.Nobody, record)
-		case file.Revoked || !file.SignIn && FileStands(file, s.Roster(), s.Time()):
+		case file.Revoked:
 			record(s)
+		case !file.SignIn && FileStands(file, s.Roster(), s.Time()):
+			err = s.RecordTokenMade(recordOf(file), time.Since(file.Made))
 		}
 		if err != nil {
 			return err

@@ -116,7 +116,7 @@ func CheckCarers(carers []Carer) error {
 		c.Name = strings.Join(strings.Fields(c.Name), " ")
 		c.PIN = strings.TrimFunc(words.PlainDigits(c.PIN), func(r rune) bool { return r == '\'' || unicode.Is(unicode.Cf, r) })
 		switch {
-		case c.Name == "":
+		case roster.CarerKey(c.Name) == "":
 			return fmt.Errorf("carer %d of the list has no name", i+1)
 		case !utf8.ValidString(c.Name) || utf8.RuneCountInString(c.Name) > longestName || strings.ContainsFunc(c.Name, unicode.IsControl):
 			return fmt.Errorf("the name %.80q must be plain text of at most %d characters", c.Name, longestName)

@@ -1,9 +1,14 @@
 package token
 
 import (
+	"cmp"
 	"net/http"
+	"os"
 	"strings"
 	"time"
+
+	"lifeboat/internal/format/roster"
+	"lifeboat/internal/storage/durable"
 )
 
 // KitSession is the name of the tokens that are issued to a browser that has shown the kit.
@@ -40,8 +45,26 @@ func (s Store) Behind(secret string) Hash {
 
 // SignOutAll stores the request that every sign-in or token of a name should end, though only another folder may have it.
 func (s Store) SignOutAll(name string) error {
-	_, err := s.issue(Token{Name: name, Role: Operator, Revoked: true, WholeName: true})
-	return err
+	if err := checkName(name); err != nil {
+		return err
+	}
+	secret, err := s.issue(Token{Name: name, Role: Operator, Revoked: true, WholeName: true})
+	if err != nil {
+		return err
+	}
+	request, path := HashOf(secret), s.latestSignOutPath(name)
+	return cmp.Or(durable.WriteFile(path, request[:]), durable.HandOver(path))
+}
+
+// LatestSignOut names the last such request for a name. Until the roster has that, it does not show which tokens have ended.
+func (s Store) LatestSignOut(name string) (request Hash, made bool) {
+	stored, _ := os.ReadFile(s.latestSignOutPath(name)) // the request itself is found within a second of a term's opening
+	made = copy(request[:], stored) == len(request)
+	return request, made
+}
+
+func (s Store) latestSignOutPath(name string) string {
+	return s.path(HashOf(roster.PlainName(name)), signOutExt)
 }
 
 // Lapsed reports whether a sign-in's week is over.

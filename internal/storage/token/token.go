@@ -52,6 +52,7 @@ const (
 
 	issuedExt  = ".json"
 	revokedExt = ".revoked"
+	signOutExt = ".sign-out"
 )
 
 // A Token is what is known of a secret's holder.
@@ -99,10 +100,17 @@ func (s Store) Issue(name string, role Role) (secret string, err error) {
 	if !slices.Contains(roles, role) {
 		return "", fmt.Errorf("%q is not a role; use monitor, read, write or operator", role)
 	}
-	if name == "" || len(name) > maxName || strings.ContainsFunc(name, unicode.IsControl) {
-		return "", fmt.Errorf("a token's name is 1 to %d bytes of plain text", maxName)
+	if err := checkName(name); err != nil {
+		return "", err
 	}
 	return s.issue(Token{Name: name, Role: role})
+}
+
+func checkName(name string) error {
+	if name == "" || len(name) > maxName || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("a token's name is 1 to %d bytes of plain text", maxName)
+	}
+	return nil
 }
 
 func (s Store) issue(t Token) (secret string, err error) {

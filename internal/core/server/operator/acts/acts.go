@@ -6,7 +6,8 @@
 // The invariants:
 //  1. An act is in force at once, but is reported as done only when three phones hold it. Until then it would be undone
 //     if the server were lost.
-//  2. Asking for what is already so changes nothing, so an operator may repeat any act. The change is then nil.
+//  2. An act is recorded even if it seems to be so already, with the name that it was given, since this server may not have
+//     heard of the latest acts. An operator may repeat any act.
 //  3. A server's revocation says what is valid, so it is made only when the rebuild is over, or it would void sound records
 //     that had yet to come.
 //  4. A retiring phone is released only when all that it holds is safe without it.
@@ -72,6 +73,14 @@ func (d *Desk) Revocation(phone event.PhoneID) roster.Change {
 	return d.revocation(phone, d.history.Extent)
 }
 
+// RevocationOfName is for a name that only a slip is known to have. It shuts out any phone that has been enrolled under it.
+func (d *Desk) RevocationOfName(name string) roster.Change {
+	return roster.Change{
+		Cancel: &roster.Cancellation{Name: name}, Renewed: d.clock.Agreed(),
+		Stamped: d.history.Extent, Bounded: true, Asked: &roster.Asked{Name: name},
+	}
+}
+
 func (d *Desk) revocation(phone event.PhoneID, stamped event.Spans) roster.Change {
 	if m, _ := d.history.Roster.Member(phone); m.Held {
 		stamped = stamped.Minus(m.Untrusted(stamped))
@@ -82,11 +91,10 @@ func (d *Desk) revocation(phone event.PhoneID, stamped event.Spans) roster.Chang
 // WriteOffPhone stops the roll call waiting for a phone, or starts it again.
 func (d *Desk) WriteOffPhone(name string, off bool) (*roster.Change, error) {
 	m, err := d.Named(name)
-	again := off && (m.Revoked || !m.Role.Writes()) // that gives up what it has brought for review since
-	if err != nil || m.WrittenOff == off && !m.Superseded && !again {
+	if err != nil {
 		return nil, err
 	}
-	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}, Stamped: d.lastStamped()}, nil
+	return &roster.Change{WriteOff: &roster.WriteOff{Line: m.Line, Undo: !off}, Stamped: d.lastStamped(), Asked: &roster.Asked{Name: name}}, nil
 }
 
 // lastStamped is the last run of positions that the server knows of, if there is one.
@@ -125,8 +133,8 @@ func (d *Desk) ChangeWard(name, ward string) (*roster.Change, error) {
 		return nil, fmt.Errorf("a ward is plain text on one line, of at most %d bytes", admission.MaxNameBytes)
 	}
 	m, err := d.Named(name)
-	if err != nil || m.Ward == ward {
+	if err != nil {
 		return nil, err
 	}
-	return &roster.Change{Assign: &roster.Assignment{Line: m.Line, Ward: ward}, Stamped: d.lastStamped()}, nil
+	return &roster.Change{Assign: &roster.Assignment{Line: m.Line, Ward: ward}, Stamped: d.lastStamped(), Asked: &roster.Asked{Name: name}}, nil
 }

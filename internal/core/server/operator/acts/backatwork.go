@@ -33,7 +33,7 @@ func mayGoBackToWork(m *roster.Member) bool {
 
 // NoteWriteOff has no earlier write count against a write-off that this server has just recorded.
 func (d *Desk) NoteWriteOff(line event.PhoneID) {
-	d.recordedAt[d.lastWriteOff(line).Record] = d.clock.Believed()
+	d.recordedAt[d.history.Roster.WriteOffOf(line).Record] = d.clock.Believed()
 	delete(d.newestWrite, line)
 }
 
@@ -43,7 +43,7 @@ func (d *Desk) NoteWriteOff(line event.PhoneID) {
 func (d *Desk) TakeBackAtWork(rebuilding func() bool) (changes []roster.Change) {
 	for _, line := range slices.Sorted(maps.Keys(d.newestWrite)) {
 		if m, _ := d.history.Roster.Member(line); mayGoBackToWork(&m) {
-			written, off := d.newestWrite[line], d.dateOf(d.lastWriteOff(line))
+			written, off := d.newestWrite[line], d.dateOf(d.history.Roster.WriteOffOf(line))
 			if written > off.earliest && written <= off.latest && !off.final && rebuilding() {
 				continue
 			}
@@ -54,14 +54,4 @@ func (d *Desk) TakeBackAtWork(rebuilding func() bool) (changes []roster.Change) 
 		delete(d.newestWrite, line)
 	}
 	return changes
-}
-
-// lastWriteOff is the act by which a line is written off.
-func (d *Desk) lastWriteOff(line event.PhoneID) roster.Act {
-	for _, act := range slices.Backward(d.history.Roster.Acts()) {
-		if off := act.Change.WriteOff; off != nil && off.Line == line {
-			return act
-		}
-	}
-	return roster.Act{}
 }

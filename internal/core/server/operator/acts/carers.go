@@ -7,15 +7,15 @@ import (
 	"lifeboat/internal/format/roster"
 )
 
-// Removals is what takes some carers off the roster. It fails if any of them is not there, since a misspelt name would
+// Removals is what takes some carers off the roster. It fails if any of them has never been there, since a misspelt name would
 // otherwise leave its owner able to sign in.
 func (d *Desk) Removals(names []string) (removed []roster.Carer, err error) {
 	for _, name := range names {
-		carer, listed := d.history.Roster.Carer(name)
-		if !listed {
+		spelt := d.history.Roster.EverCarer(name)
+		if spelt == "" {
 			return nil, fmt.Errorf("no carer is named %.80q, so nobody was removed", name)
 		}
-		removed = append(removed, roster.Carer{Name: carer.Name, Removed: true})
+		removed = append(removed, roster.Carer{Name: spelt, Removed: true})
 	}
 	return removed, nil
 }

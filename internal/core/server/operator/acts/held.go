@@ -1,9 +1,11 @@
 package acts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"lifeboat/internal/format/roster"
@@ -16,7 +18,7 @@ const (
 	longestNamed = 120
 )
 
-// A HeldAct is one that a revoked server recorded, and that its revocation does not cover.
+// A HeldAct is one that a revoked server recorded, and that its revocation does not cover, or one that has lost a clash.
 type HeldAct struct {
 	ID  event.Position `json:"id"` // its place in the roster
 	Act string         `json:"act"`
@@ -24,6 +26,8 @@ type HeldAct struct {
 	ShutOut string `json:"shut_out,omitempty"`
 	// Counted is set for an import whose gaps are listed meanwhile. No other held act is in force.
 	Counted bool `json:"counted,omitempty"`
+	// Instead is the act that is in force in its place, if it clashed with one. Neither's server had heard of the other.
+	Instead string `json:"instead,omitempty"`
 }
 
 // Held is the acts that an operator has yet to make again or dismiss.
@@ -36,7 +40,22 @@ func (d *Desk) Held() []HeldAct {
 		}
 		held = append(held, HeldAct{ID: act.Record, Act: d.describeVoid(act.Change), ShutOut: shutOut.Label, Counted: d.history.Roster.ImportCounts(act)})
 	}
+	for _, clash := range d.history.Roster.Clashes() {
+		held = append(held, HeldAct{ID: clash.Lost.Record, Act: d.describeClashing(clash.Lost), Instead: d.describeClashing(clash.Kept)})
+	}
 	return held
+}
+
+// describeClashing says enough to tell an act from another on the same subject.
+func (d *Desk) describeClashing(act roster.Act) string {
+	text := d.describeVoid(act.Change)
+	if ward := act.Change.Assign; ward != nil {
+		text += fmt.Sprintf(" (%s)", cmp.Or(ward.Ward, "every ward"))
+	}
+	if asked := act.Change.Asked; asked != nil && asked.Time != 0 {
+		text += " at " + time.UnixMilli(asked.Time).UTC().Format(time.RFC3339)
+	}
+	return text
 }
 
 // heldActs leaves out a server's word on lost entries, where this one knows of them all, and an import that lacks nothing.
@@ -61,25 +80,38 @@ func (d *Desk) describeVoid(c roster.Change) string {
 }
 
 // Exceptions is what a standing must say of the held acts.
-func (d *Desk) Exceptions() []string {
-	held := d.heldActs()
-	if len(held) == 0 {
-		return nil
+func (d *Desk) Exceptions() (except []string) {
+	if held := d.heldActs(); len(held) > 0 {
+		except = append(except, fmt.Sprintf("%d acts of a revoked server, to be made again or dismissed (%s); see `lifeboat review acts`", len(held), d.nameSome(held)))
 	}
+	if lost := d.overruledActs(); len(lost) > 0 {
+		except = append(except, fmt.Sprintf("%d acts that clashed with another server's, to be made again or dismissed (%s); see `lifeboat review acts`", len(lost), d.nameSome(lost)))
+	}
+	return except
+}
+
+func (d *Desk) overruledActs() (lost []roster.Act) {
+	for _, clash := range d.history.Roster.Clashes() {
+		lost = append(lost, clash.Lost)
+	}
+	return lost
+}
+
+func (d *Desk) nameSome(acts []roster.Act) string {
 	var names []string
-	for _, act := range held[:min(len(held), mostNamed)] {
+	for _, act := range acts[:min(len(acts), mostNamed)] {
 		names = append(names, d.describeVoid(act.Change))
 	}
-	if more := len(held) - len(names); more > 0 {
+	if more := len(acts) - len(names); more > 0 {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
-	return []string{fmt.Sprintf("%d acts of a revoked server, to be made again or dismissed (%s); see `lifeboat review acts`", len(held), strings.Join(names, ", "))}
+	return strings.Join(names, ", ")
 }
 
 // Dismissal is the operator's word that some held acts are not wanted. A phone that one has shut out is let back in.
 func (d *Desk) Dismissal(ids []event.Position) (*roster.Change, error) {
 	r := d.history.Roster
-	held := r.HeldActs()
+	held := append(r.HeldActs(), d.overruledActs()...)
 	var records []event.Span
 	for _, id := range ids {
 		if slices.ContainsFunc(held, func(act roster.Act) bool { return act.Record == id }) {

@@ -3,6 +3,7 @@ package acts
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/core/server/operator/admission"
 	"lifeboat/internal/format/roster"
@@ -26,8 +27,9 @@ func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans, enteri
 		if safe.Has(act.Record) && d.acceptedAreSafe(act.Change.Review, unsafe, entering) {
 			continue
 		}
-		// A standby has a record for its introduction and one for each try, which are one act to the operator.
-		if text := d.Describe(act.Change); act.Change.Standby == nil || !slices.Contains(pending, text) {
+		// A standby has a record for its introduction and one for each try, and a name's revocation has one for each of its
+		// tokens. Those are one act to the operator.
+		if text := d.Describe(act.Change); act.Change.Standby == nil && act.Change.Token == nil || !slices.Contains(pending, text) {
 			pending = append(pending, text)
 		}
 	}
@@ -76,6 +78,10 @@ func (d *Desk) Describe(c roster.Change) string {
 		return fmt.Sprintf("the role of %s for phone %s", c.Role.Role, label(c.Role.Phone))
 	case len(c.Carers) > 0:
 		return describeCarers(c.Carers)
+	case len(c.Relisted) > 0:
+		return "the listing of carer " + strings.Join(c.Relisted, ", ")
+	case c.Enrol != nil:
+		return "the enrolment of phone " + label(roster.IDOf(c.Enrol.Key))
 	case c.Set != nil:
 		return "the setting of " + c.Set.Name
 	case c.Cancel != nil:

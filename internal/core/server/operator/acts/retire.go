@@ -22,15 +22,18 @@ const (
 // Retire begins the retirement of a phone whose user is leaving, or confirms one whose end is held.
 func (d *Desk) Retire(name string) (*roster.Change, error) {
 	m, err := d.Named(name)
+	retirement := &roster.Change{Retire: m.Line, Asked: &roster.Asked{Name: name}}
 	switch end, held := d.heldEnd(m); {
-	case err != nil || m.Retired:
+	case err != nil:
 		return nil, err
+	case m.Retired:
+		return retirement, nil
 	case held:
 		return new(d.RetirementsEnd(m.Phone, end.ErasedBoots)), nil
 	case m.Revoked:
 		return nil, fmt.Errorf("%s is revoked already, and erases what is safe without it when it next connects", name)
 	case m.Retiring:
-		return nil, nil
+		return retirement, nil
 	}
 	if staying := d.stayingWithout(m.Phone); staying < event.SafeCopies {
 		return nil, fmt.Errorf("records are safe only on %d phones, and %d would be left; enrol another first", event.SafeCopies, staying)
@@ -38,7 +41,7 @@ func (d *Desk) Retire(name string) (*roster.Change, error) {
 	if m.Line != m.Phone {
 		return nil, fmt.Errorf("%s is a copy of another phone, and only that can retire; write the copy off, and keep it until `status` shows nothing unsafe", name)
 	}
-	return &roster.Change{Retire: m.Line}, nil
+	return retirement, nil
 }
 
 // heldEnd finds the void record that ended a phone's retirement, if only such records shut it out. The phone has erased

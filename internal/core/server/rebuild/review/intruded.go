@@ -14,7 +14,7 @@ import (
 
 // Intruded is the events, in order, that a revoked phone or token got into the history through a server that had not heard of the
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
-// A phone that is no longer a carer's counts as revoked here.
+// A phone counts as revoked here for any time in which it was not a carer's.
 func (q *Queue) Intruded() (ids []event.ID) {
 	h := q.history
 	if records := h.Roster.Vector().Len(); q.cleared == nil || records != q.clearedUnder {
@@ -23,7 +23,7 @@ func (q *Queue) Intruded() (ids []event.ID) {
 	members := h.Roster.Members()
 	for i := range members {
 		m := &members[i]
-		if m.MayWrite() || m.Line != m.Phone || q.isCleared(m) {
+		if !m.LostItsRight() || m.Line != m.Phone || q.isCleared(m) {
 			continue
 		}
 		untrusted := m.AfterItsRight(h.Extent)

@@ -1,0 +1,111 @@
+package roster
+
+import (
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lifeboat/internal/model/event"
+)
+
+// An operator names a phone or a token, and the server may not have heard of all that bear the name. So an act on a name also
+// binds whichever of those it missed, unless that came after it. The roster then has the act once more, for that phone or
+// token, under the same record.
+
+// PlainName is the same for names that look the same: it drops marks that cannot be seen, and the differences of spacing and encoding.
+func PlainName(name string) string {
+	seen := strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			return -1
+		}
+		return r
+	}, name)
+	return strings.Join(strings.Fields(norm.NFKC.String(seen)), " ")
+}
+
+// A name has the records that gave it to a phone or a token, and the acts that were asked of it.
+type name struct{ bearers, acts []word }
+
+// bindNames follows each record, once that has been folded.
+func (r *Roster) bindNames(at event.Position, c *Change) {
+	for _, s := range c.subjects() {
+		if s.about != aboutPhoneName && s.about != aboutTokenName {
+			continue
+		}
+		n, w := r.names[s], wordOf(at, c, "", 0)
+		if c.Enrol == nil && (c.Token == nil || c.Token.Revoked) {
+			for _, bearer := range n.bearers {
+				r.bind(w, bearer)
+			}
+			n.acts = append(n.acts, w)
+		} else if !r.isVoid(at) {
+			for _, act := range n.acts {
+				r.bind(act, w)
+			}
+			n.bearers = append(n.bearers, w)
+		}
+		r.names[s] = n
+	}
+}
+
+func (r *Roster) bind(act, bearer word) {
+	if bearer.change.Enrol == nil {
+		r.bindToken(act, bearer)
+	} else if !act.knew(bearer.origin) && !bearer.surelyAfter(act.origin) {
+		r.bindPhone(act, bearer)
+	}
+}
+
+func (r *Roster) bindPhone(act, enrolment word) {
+	c, phone := act.change, IDOf(enrolment.change.Enrol.Key)
+	again := Change{Asked: c.Asked, Stamped: c.Stamped, Bounded: c.Bounded}
+	switch {
+	case c.Revoke != 0 || c.Cancel != nil:
+		again.Revoke = phone
+	case c.Retire != 0:
+		again.Retire = phone
+	case c.Role != nil:
+		again.Role = &RoleChange{Phone: phone, Role: c.Role.Role}
+	case c.Assign != nil:
+		again.Assign = &Assignment{Line: phone, Ward: c.Assign.Ward}
+	case c.WriteOff != nil:
+		again.WriteOff = &WriteOff{Line: phone, Undo: c.WriteOff.Undo}
+	default:
+		return
+	}
+	if again.WriteOff != nil && !again.WriteOff.Undo {
+		r.withholdWriteOff(act.record, &again, enrolment)
+	} else {
+		r.fold(act.record, &again)
+	}
+}
+
+// withholdWriteOff lists a write-off as a clash with an enrolment that it missed. No server has yet warned of what that phone
+// alone may hold, so it is safer to wait for it.
+func (r *Roster) withholdWriteOff(at event.Position, c *Change, enrolment word) {
+	if r.isVoid(at) {
+		return
+	}
+	r.noteSubjects(at, c)
+	s, off := subject{about: aboutWriteOff, line: c.WriteOff.Line}, wordOnWriteOff(at, c)
+	if _, said := r.inForce(s); !said {
+		enrolment.value = awaited
+		r.say(s, enrolment)
+	}
+	off.yields = true
+	r.say(s, off)
+}
+
+// bindToken ends a token by a sign-out of its name. That may have waited in a stopped server's folder, so to have known of
+// a token is not to have come after it.
+func (r *Roster) bindToken(signOut, issue word) {
+	token := r.tokens[issue.change.Token.Hash]
+	newer := issue.surelyAfter(signOut.origin) || signOut.knew(issue.origin) && issue.laterThan(signOut.origin)
+	// Up to 0.8.0, a term's sign-outs and tokens could be recorded in either order.
+	newer = newer || signOut.asked == nil && signOut.record.Term == issue.record.Term
+	if !token.Revoked && !newer {
+		token.Revoked = true
+		r.fold(signOut.record, &Change{Token: &token, Stamped: signOut.change.Stamped, Bounded: signOut.change.Bounded})
+	}
+}
