@@ -38,6 +38,7 @@ var (
 		`(\d+) events from a copy of a retired phone;`,
 		`(\d+) events that are held for review;`,
 		`(\d+) events that an earlier server held for review,`,
+		`(\d+) events that must wait where they are,`,
 	)
 	// Some lines of an early chart.
 	heldBack = anyOf(`some events of \d+ phones, held back until their place is known$`)
@@ -48,6 +49,7 @@ var (
 		`\d+ entries that came only after a server was revoked,`,
 		`\d+ entries that a revoked server's key could have sealed,`,
 		`\d+ acts of a revoked server, to be made again or dismissed `,
+		`\d+ acts that clashed with another server.s, to be made again or dismissed `,
 		`checkpoint .+, which covers entries that are written off or void,(?: or missing pictures of an earlier release,)? and so cannot be checked$`,
 		`checkpoint .+, for which the history could not be read$`,
 		`checkpoint .+, which this history does not match;`,

@@ -82,8 +82,9 @@ func newReviewActsCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "acts --data DIR",
-		Short: "Print the acts that a revoked server recorded unseen, one line of JSON each",
-		Long: "Print the acts that a revoked server recorded unseen, one line of JSON each. Make again those that were the site's own, " +
+		Short: "Print the acts that lost a clash, or that a revoked server recorded unseen, one line of JSON each",
+		Long: "Print the acts that lost a clash with another server's, or that a revoked server recorded unseen, one line of JSON each. " +
+			"Make again those that you want, " +
 			"with their usual commands, and dismiss the rest. Until then none is in force, but a phone that one revokes is shut out, " +
 			"and what an import lacks is listed.",
 		Args: cobra.NoArgs,

@@ -173,7 +173,7 @@
 
 /** @typedef {Entity & {id: string, author: string, time: string, kind: string, body: unknown, also?: Entity[], in_history?: boolean}} Held */
 
-/** @typedef {{id: string, act: string, shut_out?: string, counted?: boolean}} HeldAct */
+/** @typedef {{id: string, act: string, shut_out?: string, counted?: boolean, instead?: string}} HeldAct */
 
 /** @typedef {{kind: string, author: string, time: string, written_off?: boolean}} Hole */
 

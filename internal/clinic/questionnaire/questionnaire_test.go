@@ -3,6 +3,7 @@ package questionnaire_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -196,4 +197,30 @@ func FuzzAFormThatIsTakenIsTakenAgainUnchanged(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheFormThatWasLoadedLastIsInForceThoughAnotherServerHasMoreVersions(t *testing.T) {
+	record := func(shelf siteforms.Shelf, text string) {
+		revision, err := questionnaire.Revise(shelf, parse(t, text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, setting := range append(revision.Settings, revision.InForce...) {
+			shelf[strings.TrimPrefix(setting.Name, siteforms.Prefix)] = setting.Value
+		}
+	}
+	describe := func(text string) string { return cholera(fmt.Sprintf(`"description":%q,`, text), stools) }
+	for _, last := range []string{"first", "night"} {
+		day, night := siteforms.Shelf{}, siteforms.Shelf{}
+		for _, text := range []string{"first", "second", "third"} {
+			record(day, describe(text))
+		}
+		record(night, describe("first"))
+		delete(night, "cholera-round/in-force") // so that only the next load can say
+		record(night, describe(last))
+		maps.Copy(day, night) // the later value of each setting stands
+		if onPhones, onServer := fmt.Sprintf("%s", day.Latest()), string(questionnaire.Bundle(questionnaire.InForce(day))); !strings.Contains(onPhones, last) || strings.Contains(onServer, "third") {
+			t.Errorf("after %q, phones are given %s", last, onPhones)
+		}
+	}
 }

@@ -12,9 +12,11 @@ import (
 )
 
 // everyVersion gives the shipped forms, and then the site's from the oldest.
-func everyVersion(shelf siteforms.Shelf) []Questionnaire {
+func everyVersion(shelf siteforms.Shelf) []Questionnaire { return afterShipped(shelf.Versions()) }
+
+func afterShipped(versions []siteforms.Version) []Questionnaire {
 	all := slices.Clone(Shipped())
-	for _, stored := range shelf.Versions() {
+	for _, stored := range versions {
 		var form Questionnaire
 		if json.Unmarshal(stored.JSON, &form) == nil {
 			all = append(all, form)
@@ -25,7 +27,8 @@ func everyVersion(shelf siteforms.Shelf) []Questionnaire {
 
 // InForce gives the latest version of each of a site's forms, with those that are retired. Its own replace shipped ones of the same id.
 func InForce(shelf siteforms.Shelf) (forms []Questionnaire) {
-	for _, form := range everyVersion(shelf) {
+	replaced := func(v siteforms.Version) bool { return v.Number != shelf.InForce(v.ID) }
+	for _, form := range afterShipped(slices.DeleteFunc(shelf.Versions(), replaced)) {
 		if i := indexOf(forms, form.ID); i >= 0 {
 			forms[i] = form
 		} else {
@@ -41,6 +44,8 @@ func indexOf(forms []Questionnaire, id string) int {
 
 // A Revision is what loading some forms would change. One that is the same as the form in force costs nothing.
 type Revision struct {
+	// InForce is recorded after the Settings. If no form seems to change, it says so of each, since another server may have changed them.
+	InForce  []roster.Setting
 	Changed  []Questionnaire // each with the version that it is given
 	Settings []roster.Setting
 }
@@ -71,6 +76,12 @@ func Revise(shelf siteforms.Shelf, forms []Questionnaire) (Revision, error) {
 			needed += len(setting.Value)
 		}
 		revision.Changed, revision.Settings = append(revision.Changed, form), append(revision.Settings, setting)
+		revision.InForce = append(revision.InForce, siteforms.PutInForce(form.ID, shelf.Last(form.ID)+1))
+	}
+	if len(revision.Changed) == 0 {
+		for _, form := range forms {
+			revision.InForce = append(revision.InForce, siteforms.PutInForce(form.ID, shelf.InForce(form.ID)))
+		}
 	}
 	if left := max(siteforms.Budget-shelf.Size(), 0); needed > left {
 		return Revision{}, fmt.Errorf("these forms take %d bytes, and the site has %d left of the %d that all versions of its forms may take", needed, left, siteforms.Budget)

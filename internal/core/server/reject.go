@@ -17,6 +17,9 @@ func (s *Server) RejectEvents(ids []event.ID) error {
 		if s.history.HasEvent(id) || s.rebuild.review.Entering(id) {
 			return fmt.Errorf("event %s is in a chart already, so it cannot be rejected; if it is false, correct it in the app", id)
 		}
+		if s.roster.Accepted(id) {
+			return fmt.Errorf("event %s has been accepted, so it cannot be rejected; if it is false, correct it in the app", id)
+		}
 		if _, found := slices.BinarySearchFunc(held, id, event.ID.Compare); !found {
 			return fmt.Errorf("event %s is not held for review", id)
 		}

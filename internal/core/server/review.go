@@ -161,12 +161,17 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 // history, and those that are there already lose their flag.
 func (s *Server) AcceptEvents(ids []event.ID) error {
 	intruded := s.rebuild.review.Intruded()
-	held := slices.DeleteFunc(slices.Clone(ids), func(id event.ID) bool { return slices.Contains(intruded, id) })
+	isIntruded := func(id event.ID) bool { return slices.Contains(intruded, id) }
+	held := slices.DeleteFunc(slices.Clone(ids), isIntruded)
 	if err := s.AcceptReviewed(held); err != nil {
 		return err
 	}
 	for some := range slices.Chunk(ids, review.MaxListed) {
-		if err := s.announce(roster.Change{Review: &roster.Review{Events: some, Accepted: true}}); err != nil {
+		change := roster.Change{Review: &roster.Review{Events: some, Accepted: true}}
+		if slices.ContainsFunc(some, func(id event.ID) bool { return !isIntruded(id) && s.roster.HeldCharts(id) == nil }) { // this record may outlive their stamps
+			change.HeldCharts = s.rebuild.review.SealCharts(slices.DeleteFunc(slices.Clone(some), isIntruded), s.clock.Believed(), s.heldChartKeys)
+		}
+		if err := s.announce(change); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/server/safety/repair"
@@ -15,6 +16,7 @@ func (s *Server) tendQueue() {
 	if due {
 		s.rebuild.reviewDue = s.now.Mono + every
 		q.Rejudge(mostRejudged)
+		s.askAgain(q.MakeRoom())
 		s.findTwins()
 		_ = s.admitInPlace(q.BorneOut()) // the term is open, so it cannot fail
 	}
@@ -24,6 +26,15 @@ func (s *Server) tendQueue() {
 		unsettled := s.working() || s.ledger.Behind() || s.rebuild.salvager.Busy()
 		q.Wrap(unsettled || s.upkeep.accounts.PhonesFull(), s.stampWrapper)
 		s.Commit()
+	}
+}
+
+// askAgain hangs up on some phones, since each offers a write that is held for review only once in a connection.
+func (s *Server) askAgain(authors []event.PhoneID) {
+	for _, h := range s.clients.All {
+		if h.Session != nil && h.Mirror == nil && slices.Contains(authors, h.Member.Phone) {
+			s.drop(h.Session)
+		}
 	}
 }
 

@@ -1,10 +1,11 @@
 // Package siteforms keeps a site's own forms in its settings, so that they reach every phone and outlive the server.
 //
-// Each version of a form is compressed into a setting of its own: form/ID/1, form/ID/2, and so on. The last is in force.
+// Each version of a form is compressed into a setting of its own: form/ID/1, form/ID/2, and so on. One more, form/ID/in-force,
+// has the number of the version in force, since the highest may be from a server that an operator had not heard from.
 // The package does not look inside a form. Package questionnaire does, on the server, and the app's screens draw it.
 //
 // Invariants:
-//   - A version is never replaced, and two servers that each change a different form lose neither.
+//   - Two servers that each change a different form lose neither. If both change the same one, that is a clash of acts.
 //   - Together they take about Budget bytes at most.
 package siteforms
 
@@ -23,6 +24,8 @@ import (
 
 // Prefix begins the name of each form's setting.
 const Prefix = "form/"
+
+const inForce = "/in-force"
 
 // Budget is room for about a hundred versions of a form of ten questions. It is small because every phone keeps the whole
 // roster, and sends it to a new server before anything else.
@@ -70,16 +73,30 @@ func (s Shelf) Last(form string) (last int) {
 	return last
 }
 
-// Latest gives the last version of each form.
+// InForce is the number of a form's version in force, or zero if that is none of the site's own.
+func (s Shelf) InForce(form string) int {
+	chosen := s[form+inForce]
+	if number, err := strconv.Atoi(chosen); err == nil && (number == 0 || s[form+"/"+chosen] != "") {
+		return number
+	}
+	return s.Last(form) // releases up to 0.8.0 did not say
+}
+
+// PutInForce gives the setting that does so for a version of a form.
+func PutInForce(form string, number int) roster.Setting {
+	return roster.Setting{Name: Prefix + form + inForce, Value: strconv.Itoa(number)}
+}
+
+// Latest gives the version in force of each form.
 func (s Shelf) Latest() []json.RawMessage {
-	inForce := Shelf{}
+	chosen := Shelf{}
 	for name, value := range s {
-		if id, number := readName(name); number == s.Last(id) {
-			inForce[name] = value
+		if id, number := readName(name); number > 0 && number == s.InForce(id) {
+			chosen[name] = value
 		}
 	}
 	latest := []json.RawMessage{}
-	for _, v := range inForce.Versions() {
+	for _, v := range chosen.Versions() {
 		latest = append(latest, v.JSON)
 	}
 	return latest

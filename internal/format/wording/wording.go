@@ -1,20 +1,25 @@
 // Package wording keeps a site's own translations in its settings, so that they reach every phone and outlive the server.
 //
 // Every phone keeps every value that a setting has had. So a language is not stored whole each time that it changes.
-// Each change is a patch that has only the messages that differ, in a setting of its own: wording/0, wording/1, and so on.
+// Each change is a patch that has only the messages that differ, in a setting of its own. A patch is named by its hash, and names
+// the one before it, so two servers that each change a language overwrite nothing. One more setting for each language names
+// its last patch. Releases up to 0.8.0 numbered all languages' patches from zero, and a chain begins with some of those.
 //
 // Invariants:
-//   - The patches are numbered from zero with no gap, and apply in that order.
-//   - Together they take at most Budget bytes.
+//   - The setting that names a language's last patch is recorded last, so a change that is cut short is no change.
+//   - Together the patches take at most Budget bytes.
 package wording
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
-	"iter"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/pack"
@@ -29,8 +34,14 @@ const largestPatch = 1 << 20
 // Messages are one language's messages, by key.
 type Messages = map[string]string
 
-// Settings gives the value of one of the site's settings, as Roster.Setting does.
-type Settings func(name string) string
+// Prefix begins the name of each of these settings.
+const Prefix = "wording/"
+
+// lastOf and a language's tag name the setting that names its last patch.
+const lastOf = "last/"
+
+// Settings is what Roster.SettingsUnder gives for the Prefix.
+type Settings map[string]string
 
 // A patch changes some messages of one language. An empty message takes back the site's own.
 type patch struct {
@@ -39,50 +50,92 @@ type patch struct {
 	Messages Messages
 }
 
-func settingName(number int) string { return "wording/" + strconv.Itoa(number) }
-
-// stored yields the patches as they are stored, in order.
-func (s Settings) stored() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for number := 0; ; number++ {
-			if value := s(settingName(number)); value == "" || !yield(value) {
-				return
-			}
-		}
+// numbered counts the patches of earlier releases.
+func (s Settings) numbered() (n int) {
+	for s[strconv.Itoa(n)] != "" {
+		n++
 	}
+	return n
 }
 
-// Size is how many bytes the patches take. It grows with every change.
+// last names a language's last patch. A number stands for so many of the numbered ones.
+func (s Settings) last(tag string) string { return cmp.Or(s[lastOf+tag], strconv.Itoa(s.numbered())) }
+
+// chain gives a language's patches in order. Among the numbered ones are other languages'.
+func (s Settings) chain(tag string) (values []string) {
+	name := s.last(tag)
+	for len(values) < len(s) {
+		before, value, linked := strings.Cut(s[name], " ")
+		if !linked {
+			break
+		}
+		name, values = before, append(values, value)
+	}
+	count, _ := strconv.Atoi(name) // none, if the chain is broken
+	for number := min(count, s.numbered()) - 1; number >= 0; number-- {
+		values = append(values, s[strconv.Itoa(number)])
+	}
+	slices.Reverse(values)
+	return values
+}
+
+// Size is how many bytes the patches take.
 func (s Settings) Size() (bytes int) {
-	for value := range s.stored() {
-		bytes += len(value)
+	for name, value := range s {
+		if !strings.HasPrefix(name, lastOf) {
+			bytes += len(value)
+		}
 	}
 	return bytes
+}
+
+// Revision is a number that changes whenever the messages do. It is zero for a site that has never had its own.
+func (s Settings) Revision() int {
+	revision := s.Size()
+	for name, value := range s {
+		if strings.HasPrefix(name, lastOf) {
+			revision += int(crc32.ChecksumIEEE([]byte(name+value)) >> 8)
+		}
+	}
+	return revision
+}
+
+// Language gives the site's own messages in one language.
+func (s Settings) Language(tag string) Messages {
+	own := Messages{}
+	for _, value := range s.chain(tag) {
+		if p, err := decode(value); err == nil && p.Tag == tag { // otherwise the built-in messages stand
+			maps.Copy(own, p.Messages)
+		}
+	}
+	maps.DeleteFunc(own, func(_, message string) bool { return message == "" })
+	return own
 }
 
 // Languages gives the site's own messages, by the tag of their language.
 func (s Settings) Languages() map[string]Messages {
 	all := map[string]Messages{}
-	for value := range s.stored() {
-		p, err := decode(value)
-		if err != nil {
-			continue // the built-in messages then stand
-		}
-		if all[p.Tag] == nil {
-			all[p.Tag] = Messages{}
-		}
-		maps.Copy(all[p.Tag], p.Messages)
-		maps.DeleteFunc(all[p.Tag], func(_, message string) bool { return message == "" })
-		if len(all[p.Tag]) == 0 {
-			delete(all, p.Tag)
+	for name := range s {
+		if tag, isLast := strings.CutPrefix(name, lastOf); isLast {
+			all[tag] = nil
 		}
 	}
+	for number := range s.numbered() {
+		if p, err := decode(s[strconv.Itoa(number)]); err == nil {
+			all[p.Tag] = nil
+		}
+	}
+	for tag := range all {
+		all[tag] = s.Language(tag)
+	}
+	maps.DeleteFunc(all, func(_ string, own Messages) bool { return len(own) == 0 })
 	return all
 }
 
-// Replace gives the settings to add so that the site's own messages in one language are those that are wanted.
+// Replace gives the settings to record, in order, so that the site's own messages in one language are those that are wanted.
+// There is one even if they seem to be so already, since another server may have changed them.
 func (s Settings) Replace(tag string, wanted Messages) ([]roster.Setting, error) {
-	present := s.Languages()[tag]
+	present := s.Language(tag)
 	changes := Messages{}
 	for _, messages := range []Messages{present, wanted} {
 		for key := range messages {
@@ -92,16 +145,23 @@ func (s Settings) Replace(tag string, wanted Messages) ([]roster.Setting, error)
 		}
 	}
 	var settings []roster.Setting
-	first := len(slices.Collect(s.stored()))
-	needed := 0
-	for i, value := range encode(tag, changes, slices.Sorted(maps.Keys(changes))) {
-		settings = append(settings, roster.Setting{Name: settingName(first + i), Value: value})
+	last, needed := s.last(tag), 0
+	for _, value := range encode(tag, changes, slices.Sorted(maps.Keys(changes))) {
+		value = last + " " + value
+		last = nameOf(value)
+		settings = append(settings, roster.Setting{Name: Prefix + last, Value: value})
 		needed += len(value)
 	}
-	if left := Budget - s.Size(); needed > left {
+	if left := max(Budget-s.Size(), 0); needed > left {
 		return nil, fmt.Errorf("these changes take %d bytes, and the site has %d left of the %d that its translations may take", needed, left, Budget)
 	}
-	return settings, nil
+	return append(settings, roster.Setting{Name: Prefix + lastOf + tag, Value: last}), nil
+}
+
+// nameOf is never a number.
+func nameOf(value string) string {
+	sum := sha256.Sum256([]byte(value))
+	return "p" + base64.RawURLEncoding.EncodeToString(sum[:6])
 }
 
 // encode packs the changes to some keys into as many values as it takes for each to fit in a setting.
@@ -115,7 +175,7 @@ func encode(tag string, changes Messages, keys []string) []string {
 	}
 	plain := pack.Encode(p)
 	value := base64.StdEncoding.EncodeToString(pack.Deflate(plain))
-	if len(keys) == 1 || len(value) <= roster.MaxSetting && len(plain) <= largestPatch {
+	if len(keys) == 1 || len(nameOf("")+" "+value) <= roster.MaxSetting && len(plain) <= largestPatch {
 		return []string{value}
 	}
 	half := len(keys) / 2

@@ -12,7 +12,7 @@ import (
 
 type site map[string]string
 
-func (s site) settings() Settings { return func(name string) string { return s[name] } }
+func (s site) settings() Settings { return Settings(s) }
 
 func (s site) replace(t *testing.T, tag string, wanted Messages) {
 	t.Helper()
@@ -21,10 +21,11 @@ func (s site) replace(t *testing.T, tag string, wanted Messages) {
 		t.Fatal(err)
 	}
 	for _, setting := range added {
-		if s[setting.Name] != "" || len(setting.Value) > roster.MaxSetting {
+		name := strings.TrimPrefix(setting.Name, Prefix)
+		if s[name] != "" && name != lastOf+tag || len(setting.Value) > roster.MaxSetting {
 			t.Fatalf("%s is set twice, or is too long at %d bytes", setting.Name, len(setting.Value))
 		}
-		s[setting.Name] = setting.Value
+		s[name] = setting.Value
 	}
 	if got := s.settings().Languages()[tag]; !maps.Equal(got, wanted) {
 		t.Fatalf("%s has %d messages, which are not the %d that were given", tag, len(got), len(wanted))
@@ -62,5 +63,21 @@ func TestChangesBeyondTheBudgetAreRefusedWhole(t *testing.T) {
 	added, err := site{}.settings().Replace("sw", randomMessages(2, 8000))
 	if added != nil || err == nil || !strings.Contains(err.Error(), "131072 left") {
 		t.Errorf("got %d settings, and %v", len(added), err)
+	}
+}
+
+func TestServersThatHaveNotHeardOfEachOthersChangesOverwriteNothing(t *testing.T) {
+	day := site{"0": encode("fr", Messages{"a": "Salle"}, []string{"a"})[0]} // as 0.8.0 stored it
+	day.replace(t, "sw", Messages{"a": "Wodi"})
+	night := maps.Clone(day)
+	day.replace(t, "ps", Messages{"a": "Khona"})
+	day.replace(t, "sw", Messages{"a": "Wodi", "b": "Kitanda"})
+	night.replace(t, "so", Messages{"a": "Qol"})
+	night.replace(t, "sw", Messages{"a": "Wodi"})
+	night.replace(t, "fr", Messages{"a": "Salle", "b": "Lit"})
+	before := day.settings().Revision()
+	maps.Copy(day, night) // the later value of each setting stands
+	if got := fmt.Sprint(day.settings().Languages()); got != "map[fr:map[a:Salle b:Lit] ps:map[a:Khona] so:map[a:Qol] sw:map[a:Wodi]]" || day.settings().Revision() == before {
+		t.Errorf("the site has %s", got)
 	}
 }

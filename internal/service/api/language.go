@@ -48,7 +48,7 @@ func (a *api) listLanguages(w http.ResponseWriter, r *http.Request) error {
 		names[tag] = languages.Builtin(tag).Format(nameKey, nil)
 	}
 	err := a.do(r.Context(), func(s *server.Server) {
-		for tag, own := range wording.Settings(s.Roster().Setting).Languages() {
+		for tag, own := range control.Wording(s).Languages() {
 			names[tag] = cmp.Or(own[nameKey], names[tag], tag)
 		}
 	})

@@ -1338,7 +1338,7 @@ paths:
   /dismissals:
     post:
       operationId: dismissActs
-      summary: Drop held acts of a revoked server, and let back in any phone that they shut out
+      summary: Drop held acts of a revoked server, or acts that lost a clash, and let back in any phone that they shut out
       x-role: operator
       requestBody:
         required: true

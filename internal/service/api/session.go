@@ -34,7 +34,7 @@ func (a *api) require(role token.Role, exempt exemptions, next reply.Handler) re
 			return err
 		}
 		r = r.WithContext(serverhost.WithCaller(r.Context(), who.Name))
-		err = next(w, r)
+		err = a.untilRevoked(w, r, next)
 		if role == token.Operator && r.Method != http.MethodGet {
 			a.log.Info("operator's request", "path", r.URL.Path, "token", who.Name, "error", err)
 		}

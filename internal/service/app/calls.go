@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/access"
-	"lifeboat/internal/format/wording"
 	"lifeboat/internal/model/contain"
 )
 
@@ -45,7 +44,7 @@ var calls = map[string]call{
 	"servers":      {anyRole, logsNothing, plain((*App).servers)},
 	"lookAt":       {anyRole, logsNothing, atOnce((*App).lookAt)},
 	"checkpoints":  {anyRole, logsNothing, plain((*App).checkpoints)},
-	"wording":      {anyRole, logsNothing, plain(func(a *App) any { return wording.Settings(a.setting).Languages() })},
+	"wording":      {anyRole, logsNothing, plain(func(a *App) any { return a.wording().Languages() })},
 	"isKitCode":    {anyRole, logsNothing, sure(func(_ *App, code string) bool { return isKitCode(code) })},
 	"agreeToKit":   {anyRole, logsNothing, atOnce((*App).agreeToKit)},
 	"dismiss":      {anyRole, logsNothing, sure((*App).dismiss)},

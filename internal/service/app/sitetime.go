@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wording"
 	"lifeboat/internal/model/clock"
 )
 
@@ -41,6 +42,11 @@ func (a *App) siteNow() (ms int64) {
 func (a *App) setting(name string) (value string) {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { value = p.Roster().Setting(name) })
 	return value
+}
+
+func (a *App) wording() (own wording.Settings) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { own = p.Roster().SettingsUnder(wording.Prefix) })
+	return own
 }
 
 // zone is the site's time zone or, until it has one, this phone's.

@@ -8,7 +8,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/format/wording"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -45,7 +44,7 @@ type Status struct {
 	Lacks      phrase.Phrase   `json:"lacks"` // what the board and the blood list may lack; empty if they are the server's
 	Busy       bool            `json:"busy"`
 	Version    int             `json:"version"`
-	Wording    int             `json:"wording_size"` // grows whenever the site changes its own translations
+	Wording    int             `json:"wording_size"` // changes whenever the site changes its own translations
 	Clock      Clock           `json:"clock"`
 	Zone       string          `json:"zone"`           // of the site, if it has one
 	News       []phrase.Phrase `json:"news,omitempty"` // what others have just written on the chart under a form
@@ -75,7 +74,7 @@ func (a *App) status() Status {
 	s.Retiring = needs.Retiring
 	s.Retired = needs.Retired
 	s.Clock = a.clock(engine)
-	s.Wording = wording.Settings(a.setting).Size()
+	s.Wording = a.wording().Revision()
 	s.Zone = a.setting(roster.SettingZone)
 	if !a.hooks.NoInbox {
 		a.board.eachAlert(func(event.Entity, record.Alert) { s.Inbox++ })

@@ -26,7 +26,7 @@ func LoadForms(s *server.Server, forms []questionnaire.Questionnaire) ([]questio
 	if err != nil {
 		return nil, err
 	}
-	for _, setting := range revision.Settings {
+	for _, setting := range slices.Concat(revision.Settings, revision.InForce) {
 		if err := s.Set(setting.Name, setting.Value); err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ type Translation struct {
 
 // Apply has it replace those that the site has.
 func (t Translation) Apply(s *server.Server) error {
-	settings, err := wording.Settings(s.Roster().Setting).Replace(t.Tag, t.Messages)
+	settings, err := Wording(s).Replace(t.Tag, t.Messages)
 	if err != nil {
 		return err
 	}
@@ -35,8 +35,11 @@ func (t Translation) Apply(s *server.Server) error {
 
 // OwnMessages gives the site's own messages in one language.
 func OwnMessages(s *server.Server, tag string) wording.Messages {
-	return wording.Settings(s.Roster().Setting).Languages()[tag]
+	return Wording(s).Languages()[tag]
 }
+
+// Wording gives all of the site's own translations.
+func Wording(s *server.Server) wording.Settings { return s.Roster().SettingsUnder(wording.Prefix) }
 
 // Language gives a file of every message, as the site's phones word it in one language.
 func (c *Client) Language(ctx context.Context, tag string) ([]byte, error) {

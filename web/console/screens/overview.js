@@ -177,7 +177,7 @@ function problems(status) {
       h("a", { href: "#review" }, "Review them"),
     ],
     status.held_acts > 0 && [
-      `${headings.review}: ${count(status.held_acts, "act")} of a revoked server. `,
+      `${headings.review}: ${count(status.held_acts, "act")} that clashed, or that a revoked server made. `,
       h("a", { href: "#review" }, "Decide on them"),
     ],
   ];

@@ -31,9 +31,15 @@ const cells = (held) => [
 ];
 
 /** @param {HeldAct} held */
-const actRow = ({ id, act, shut_out: shutOut, counted }) => [
+const actRow = ({ id, act, shut_out: shutOut, counted, instead }) => [
   act,
-  shutOut ? `${shutOut} is shut out` : counted ? "Its gaps are listed" : "Not in force",
+  shutOut
+    ? `${shutOut} is shut out`
+    : counted
+      ? "Its gaps are listed"
+      : instead
+        ? `Not in force. It clashed with ${instead}.`
+        : "Not in force",
   [
     shutOut && careful("Revoke", `Revoke ${shutOut} for good?`, () => call("POST", "revocations", { phone: shutOut })),
     careful("Dismiss", `Dismiss ${act}?`, () => call("POST", "dismissals", { ids: [id] })),
@@ -43,8 +49,10 @@ const actRow = ({ id, act, shut_out: shutOut, counted }) => [
 /** @param {HeldAct[]} acts */
 const actsCard = (acts) =>
   card(
-    "Acts of a revoked server",
-    h("p", {}, "These may be the site's own, or a thief's. Make again those that you want, and dismiss the others."),
+    acts.some((act) => act.instead) ? "Acts to decide on" : "Acts of a revoked server",
+    acts.some((act) => !act.instead) && h("p", {}, "A revoked server's acts may be the site's own, or a thief's."),
+    acts.some((act) => act.instead) && h("p", {}, "Acts clash when each is made on a server that has not heard of the other."),
+    h("p", {}, "Make again those that you want, and dismiss the others."),
     table(["Act", "Meanwhile", ""], acts.map(actRow)),
   );
 

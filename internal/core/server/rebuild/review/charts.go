@@ -26,11 +26,12 @@ func (q *Queue) sightingOf(id event.ID, now int64) sighting {
 	seen, known := q.sightings[id]
 	if !known {
 		e, err := held.Read(q.store, held.Key(id))
-		if seen = (sighting{Charts: e.Entities, First: now}); err != nil {
+		if seen = (sighting{Charts: e.Entities}); err != nil {
 			seen.Charts = []event.Entity{silence.AnyChart}
 		}
-		q.sightings[id] = seen
 	}
+	seen.First = cmp.Or(seen.First, now)
+	q.sightings[id] = seen
 	return seen
 }
 
@@ -42,7 +43,7 @@ func (q *Queue) SealCharts(ids []event.ID, now int64, keys KeyRing) []byte {
 	all := sighting{First: now}
 	for _, id := range ids {
 		for _, chart := range q.sightingOf(id, now).Charts {
-			if len(all.Charts) <= mostCharts && !slices.Contains(all.Charts, chart) {
+			if (len(all.Charts) <= mostCharts || chart == silence.AnyChart) && !slices.Contains(all.Charts, chart) {
 				all.Charts = append(all.Charts, chart)
 			}
 		}
@@ -60,14 +61,18 @@ func (q *Queue) lacksCharts(id event.ID) bool {
 	return r.HeldCharts(id) == nil && !author.WrittenOff && !r.Accepted(id) && !r.Rejected(id) && !r.Closed()
 }
 
-// allSightings covers the events that are held here, and those that an earlier server held.
+// allSightings covers the events that are held here, those that had no room, and those that an earlier server held. An acceptance
+// can outlive a server whose stamp does not, so an accepted event counts until it has a stamp.
 func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 	members := q.history.Roster
-	for _, id := range slices.DeleteFunc(q.IDs(), members.Rejected) {
+	for _, id := range slices.DeleteFunc(slices.AppendSeq(q.IDs(), maps.Keys(q.turnedAway)), members.Rejected) {
 		all = append(all, q.sightingOf(id, now))
 	}
 	opened := map[string]bool{"": true}
-	for _, id := range slices.DeleteFunc(slices.DeleteFunc(q.lackedIDs(), members.Rejected), members.Accepted) {
+	decided := func(id event.ID) bool {
+		return members.Rejected(id) || members.Accepted(id) && len(q.history.Ledger.Stamps(id)) > 0
+	}
+	for _, id := range slices.DeleteFunc(q.lackedIDs(), decided) {
 		box := members.HeldCharts(id)
 		if opened[string(box)] {
 			continue

@@ -11,8 +11,8 @@
 //     acted on it. It is flagged instead (intruded.go).
 //  3. Review outlives a server. Each held record is stamped inside a wrapper, which is kept like any entry (wrapping.go).
 //     Its id and its charts go on the roster too, so a server that lacks that page still knows what it cannot vouch for.
-//  4. A thief cannot fill the server's disk, or the phones. Both are bounded, and what does not fit stays on
-//     the phone that sent it.
+//  4. A thief cannot fill the server's disk, or the phones. Both are bounded. What does not fit stays on the phone that
+//     sent it, is counted and marks its chart, and is asked for again once a decision makes room (room.go).
 //
 // # Excluded runs
 //

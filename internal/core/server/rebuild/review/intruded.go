@@ -130,7 +130,9 @@ func (q *Queue) Exceptions() (except []string) {
 	fromRetired, others := q.countWaiting()
 	count(fromRetired, "events from a copy of a retired phone; see `lifeboat review`")
 	count(others, "events that are held for review; see `lifeboat review`")
-	count(len(slices.DeleteFunc(q.lackedIDs(), q.history.Roster.Rejected)), "events that an earlier server held for review, until a phone that has them connects")
+	count(len(q.turnedAway), "events that must wait where they are, until accepting or rejecting others makes room; see `lifeboat review`")
+	counted := func(id event.ID) bool { return q.turnedAway[id] || q.history.Roster.Rejected(id) }
+	count(len(slices.DeleteFunc(q.lackedIDs(), counted)), "events that an earlier server held for review, until a phone that has them connects")
 	return except
 }
 

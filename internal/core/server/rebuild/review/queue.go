@@ -2,6 +2,7 @@ package review
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/core/server/known/clients"
@@ -11,8 +12,6 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-const maxBytes = 256 << 20
-
 // MaxListed bounds the held events that the roster names as waiting.
 const MaxListed = 2048
 
@@ -20,13 +19,14 @@ const MaxListed = 2048
 type Queue struct {
 	// Unbounded lifts the limit on its size, for a rescue, which has only memory to fill.
 	Unbounded bool
+	// Gathering reports whether more of the history is about to come. It may be nil.
+	Gathering func() bool
 
 	history *history.History
 	store   store.Store
 
 	sizes     map[string]int // of each record, by its key
-	bytes     int
-	listed    listing // as it was when records were last put on the roster
+	listed    listing        // as it was when records were last put on the roster
 	sightings map[event.ID]sighting
 	unsettled map[event.ID]bool // those that have not been compared with what the history has under their ids
 	damaged   []string          // the keys of records that could not be read
@@ -49,17 +49,18 @@ type Queue struct {
 	alike map[[2]event.Position]bool            // whether two stamps are of the same bytes
 	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
 
+	room
 	wrapping wrapping
 	compared event.Spans // the second stamps that FindTwins has looked at
 }
 
 // A listing counts what can give the roster more to name: newly held events, and acts, since an acceptance makes room.
-type listing struct{ held, acts int }
+type listing struct{ held, turnedAway, acts int }
 
 // OpenQueue lists the held events of a store, and where they had been stamped. It reads none of them.
 func OpenQueue(h *history.History, st store.Store) *Queue {
 	q := &Queue{history: h, store: st, sizes: held.List(st), lacked: map[event.ID][]event.Span{}, alike: map[[2]event.Position]bool{}}
-	q.sightings = map[event.ID]sighting{}
+	q.sightings, q.turnedAway = map[event.ID]sighting{}, map[event.ID]bool{}
 	q.wrapping = wrapping{
 		due: map[held.Stamp]bool{}, done: map[held.Stamp]wrapped{}, imported: map[event.ID]bool{}, strays: map[event.ID]event.Event{},
 		pictures: map[event.ID]bool{},
@@ -91,9 +92,6 @@ func OpenQueue(h *history.History, st store.Store) *Queue {
 	return q
 }
 
-// Full reports whether no more events can be held.
-func (q *Queue) Full() bool { return q.bytes >= maxBytes && !q.Unbounded }
-
 // Has reports whether an event is in the queue's store.
 func (q *Queue) Has(id event.ID) bool {
 	_, has := q.sizes[held.Key(id)]
@@ -103,8 +101,16 @@ func (q *Queue) Has(id event.ID) bool {
 // put stores an event, unless one is stored under its id or the queue is full.
 func (q *Queue) put(e *event.Event) {
 	key := held.Key(e.ID)
-	if q.Has(e.ID) || q.Full() {
+	if q.Has(e.ID) {
 		return
+	}
+	if !q.fits(e) {
+		q.turnAway(e)
+		return
+	}
+	if q.turnedAway[e.ID] {
+		delete(q.turnedAway, e.ID)
+		delete(q.sightings, e.ID)
 	}
 	q.sizes[key] = held.Put(q.store, e)
 	q.bytes += q.sizes[key]
@@ -174,7 +180,7 @@ func (q *Queue) IDs() (ids []event.ID) {
 // If it can name their charts, those that an earlier release listed with none are listed again.
 func (q *Queue) TakeUnlisted(keys KeyRing) (fresh []event.ID) {
 	onRoster := q.history.Roster.Reviewed()
-	now := listing{held: len(q.sizes), acts: q.history.Roster.CountActs()}
+	now := listing{held: len(q.sizes), turnedAway: len(q.turnedAway), acts: q.history.Roster.CountActs()}
 	if now == q.listed {
 		return nil
 	}
@@ -192,6 +198,13 @@ func (q *Queue) TakeUnlisted(keys KeyRing) (fresh []event.ID) {
 			room--
 		case known && len(keys) > 0 && q.lacksCharts(id):
 			fresh = append(fresh, id)
+		}
+	}
+	room += MaxListed // these have an allowance of their own, since nothing else says that they exist
+	for _, id := range slices.SortedFunc(maps.Keys(q.turnedAway), event.ID.Compare) {
+		if _, known := onRoster[id]; !known && room > 0 {
+			fresh = append(fresh, id)
+			room--
 		}
 	}
 	return fresh

@@ -41,7 +41,8 @@ func (q *Queue) InOrder() ([]event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	events := q.WithoutEntering(q.Events())
+	onItsWay := q.acceptedAndComing()
+	events := slices.DeleteFunc(q.WithoutEntering(q.Events()), func(e event.Event) bool { return onItsWay(e.ID) })
 	for stamp := range q.entries {
 		void[stamp.At] = stamp.ID
 	}
