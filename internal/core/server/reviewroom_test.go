@@ -52,8 +52,6 @@ func TestAWriteThatAFullReviewTurnsAwayMarksItsChartAndComesOnceThereIsRoom(t *t
 		t.Fatal("the allergy's chart is not marked")
 	}
 	check(t, s.server.RejectEvents([]event.ID{filler.ID}))
-	s.run(5 * time.Second)
-	s.wake(lost)
 	s.run(15 * time.Second)
 	if waiting := s.server.HeldForReview().Waiting(); !slices.Equal(waiting, []event.ID{allergy}) {
 		t.Fatalf("%v are waiting", waiting)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/server/safety/repair"
@@ -16,7 +15,9 @@ func (s *Server) tendQueue() {
 	if due {
 		s.rebuild.reviewDue = s.now.Mono + every
 		q.Rejudge(mostRejudged)
-		s.askAgain(q.MakeRoom())
+		if q.MakeRoom() {
+			s.openTerm() // a phone offers a write that went to review only once in a term
+		}
 		s.findTwins()
 		_ = s.admitInPlace(q.BorneOut()) // the term is open, so it cannot fail
 	}
@@ -26,15 +27,6 @@ func (s *Server) tendQueue() {
 		unsettled := s.working() || s.ledger.Behind() || s.rebuild.salvager.Busy()
 		q.Wrap(unsettled || s.upkeep.accounts.PhonesFull(), s.stampWrapper)
 		s.Commit()
-	}
-}
-
-// askAgain hangs up on some phones, since each offers a write that is held for review only once in a connection.
-func (s *Server) askAgain(authors []event.PhoneID) {
-	for _, h := range s.clients.All {
-		if h.Session != nil && h.Mirror == nil && slices.Contains(authors, h.Member.Phone) {
-			s.drop(h.Session)
-		}
 	}
 }
 

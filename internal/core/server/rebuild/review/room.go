@@ -53,13 +53,13 @@ func (q *Queue) givenUp(id event.ID) bool {
 	return listed && author.WrittenOff && r.HeldCharts(id) == nil
 }
 
-// MakeRoom stops counting the records that have been accepted or rejected. If that makes room, it gives the phones whose
-// writes were turned away, which must be asked for them again.
-func (q *Queue) MakeRoom() (authors []event.PhoneID) {
+// MakeRoom stops counting the records that have been accepted or rejected. It reports whether that has made room
+// for writes that were turned away, which must then be asked for again.
+func (q *Queue) MakeRoom() bool {
 	maps.DeleteFunc(q.turnedAway, func(id event.ID, _ bool) bool { return q.history.HasEvent(id) || q.givenUp(id) })
 	now := listing{held: len(q.unsettled), acts: q.history.Roster.CountActs()}
 	if q.bytes < maxWithPictures && len(q.turnedAway) == 0 || now == q.counted {
-		return nil
+		return false
 	}
 	before := q.bytes
 	q.bytes, q.counted = 0, now
@@ -68,11 +68,6 @@ func (q *Queue) MakeRoom() (authors []event.PhoneID) {
 			q.bytes += size
 		}
 	}
-	if before >= maxBytes && q.bytes < maxBytes || before >= maxWithPictures && q.bytes < maxWithPictures {
-		for id := range q.turnedAway {
-			authors = append(authors, id.Phone)
-		}
-	}
-	slices.Sort(authors)
-	return slices.Compact(authors)
+	fellBelow := func(limit int) bool { return before >= limit && q.bytes < limit }
+	return len(q.turnedAway) > 0 && (fellBelow(maxBytes) || fellBelow(maxWithPictures))
 }
