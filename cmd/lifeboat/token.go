@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/names"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/token"
@@ -92,7 +93,7 @@ func revokeTokens(cmd *cobra.Command, dir, name string) error {
 
 // storeRevocations leaves in the folder the revocation of every token of a name.
 func storeRevocations(files token.Store, known control.Tokens, name string) error {
-	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return roster.PlainName(t.Name) != roster.PlainName(name) })
+	named := slices.DeleteFunc(known.Live, func(t roster.Token) bool { return !names.Same(t.Name, name) })
 	// This folder may not know of them all: it may be locked or old, and other servers have sign-ins and tokens of their own.
 	if err := files.SignOutAll(name); err != nil {
 		return err

@@ -179,6 +179,19 @@ func TestAnActBindsAPhoneOfItsNameThatItsServerHadNotHeardOf(t *testing.T) {
 	}
 }
 
+func TestANameWithAnUnseenMarkIsTheSamePhones(t *testing.T) {
+	s := newShifts(t)
+	if _, err := s.server.Invite("amal\u200f", "", false); err == nil {
+		t.Error("a second phone was invited under her name")
+	}
+	check(t, s.server.WriteOffPhone("amal", true))
+	second := s.join("\u200famal")[0].Status().Self.Line
+	check(t, s.server.Revoke("amal"))
+	if m, _ := s.server.Roster().Member(second); !m.Revoked {
+		t.Errorf("her new phone is %+v", m)
+	}
+}
+
 func TestRevokingASlipOnAnOldDiskShutsOutThePhoneThatUsedIt(t *testing.T) {
 	s := newShifts(t)
 	slip := must(s.server.Invite("bo", "", false))

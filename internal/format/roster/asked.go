@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // A server may lack some of the roster, so the order of two terms does not say which of two acts came first, nor whether the
@@ -47,9 +48,9 @@ const (
 func (c *Change) subjects() (all []subject) {
 	switch {
 	case c.Enrol != nil:
-		return []subject{{about: aboutPhoneName, name: c.Enrol.Name}}
+		return []subject{{about: aboutPhoneName, name: names.Plain(c.Enrol.Name)}}
 	case c.Token != nil && (!c.Token.Revoked || c.SignedOut != 0):
-		return []subject{{about: aboutTokenName, name: PlainName(c.Token.Name)}}
+		return []subject{{about: aboutTokenName, name: names.Plain(c.Token.Name)}}
 	case c.Set != nil && c.Set.isChosen():
 		all = append(all, subject{about: aboutSetting, name: c.Set.Name})
 	case c.Role != nil:
@@ -68,7 +69,7 @@ func (c *Change) subjects() (all []subject) {
 		all = append(all, subject{about: aboutCarer, name: CarerKey(name)})
 	}
 	if c.Asked != nil && c.Asked.Name != "" {
-		all = append(all, subject{about: aboutPhoneName, name: c.Asked.Name})
+		all = append(all, subject{about: aboutPhoneName, name: names.Plain(c.Asked.Name)})
 	}
 	return all
 }

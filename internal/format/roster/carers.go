@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // pinRounds keeps a sign-in well under a second in a slow browser. No number of rounds would protect a few digits from
@@ -57,7 +58,7 @@ func (c Carer) HasPIN(pin string, key []byte) bool {
 }
 
 // CarerKey is the same for names that differ only in capitals, or in what cannot be seen. Those are one carer.
-func CarerKey(name string) string { return strings.ToLower(PlainName(name)) }
+func CarerKey(name string) string { return strings.ToLower(names.Plain(name)) }
 
 // A Namesake is a carer who was added under the name of one who had been removed. Nothing says that they are the same person.
 type Namesake struct {

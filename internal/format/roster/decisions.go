@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // A Token lets the holder of a secret use the API, or stops it for good.
@@ -88,14 +89,15 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.tokens[c.Token.Hash] = *c.Token
 	}
 	if c.Token != nil && c.SignedOut != 0 {
-		name := PlainName(c.Token.Name)
+		name := names.Plain(c.Token.Name)
 		d.signOuts[name] = append(d.signOuts[name], c.SignedOut)
 	}
 	if c.SignIn != nil {
 		d.signIns = append(d.signIns, *c.SignIn)
 	}
 	if c.Cancel != nil && c.Cancel.Slip == (SlipID{}) {
-		d.renewals[c.Cancel.Name] = append(d.renewals[c.Cancel.Name], Moment{Term: at.Term, Time: c.Renewed})
+		name := names.Plain(c.Cancel.Name)
+		d.renewals[name] = append(d.renewals[name], Moment{Term: at.Term, Time: c.Renewed})
 	} else if c.Cancel != nil {
 		d.cancelled[c.Cancel.Slip] = true
 	}
@@ -177,10 +179,10 @@ func (a Act) Untrusted(of event.Spans) event.Spans {
 }
 
 // SignOuts is the times at which a name's tokens were ended, in whichever folders they were. It is to be read and not kept.
-func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[PlainName(name)]) }
+func (r *Roster) SignOuts(name string) []int64 { return slices.Clip(r.signOuts[names.Plain(name)]) }
 
 // Renewals is when every invitation in a name has been cancelled, as to make a new one. It is to be read and not kept.
-func (r *Roster) Renewals(name string) []Moment { return slices.Clip(r.renewals[name]) }
+func (r *Roster) Renewals(name string) []Moment { return slices.Clip(r.renewals[names.Plain(name)]) }
 
 // Cancelled reports whether an invitation has been cancelled.
 func (r *Roster) Cancelled(slip SlipID) bool { return r.cancelled[slip] }

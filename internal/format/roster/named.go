@@ -1,11 +1,6 @@
 package roster
 
 import (
-	"strings"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
-
 	"lifeboat/internal/model/event"
 )
 
@@ -13,19 +8,8 @@ import (
 // binds whichever of those it missed, unless that came after it. The roster then has the act once more, for that phone or
 // token, under the same record.
 
-// PlainName is the same for names that look the same: it drops marks that cannot be seen, and the differences of spacing and encoding.
-func PlainName(name string) string {
-	seen := strings.Map(func(r rune) rune {
-		if unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
-			return -1
-		}
-		return r
-	}, name)
-	return strings.Join(strings.Fields(norm.NFKC.String(seen)), " ")
-}
-
-// A name has the records that gave it to a phone or a token, and the acts that were asked of it.
-type name struct{ bearers, acts []word }
+// A usedName has the records that gave it to a phone or a token, and the acts that were asked of it.
+type usedName struct{ bearers, acts []word }
 
 // bindNames follows each record, once that has been folded.
 func (r *Roster) bindNames(at event.Position, c *Change) {
@@ -33,7 +17,7 @@ func (r *Roster) bindNames(at event.Position, c *Change) {
 		if s.about != aboutPhoneName && s.about != aboutTokenName {
 			continue
 		}
-		n, w := r.names[s], wordOf(at, c, "", 0)
+		n, w := r.usedNames[s], wordOf(at, c, "", 0)
 		if c.Enrol == nil && (c.Token == nil || c.Token.Revoked) {
 			for _, bearer := range n.bearers {
 				r.bind(w, bearer)
@@ -45,7 +29,7 @@ func (r *Roster) bindNames(at event.Position, c *Change) {
 			}
 			n.bearers = append(n.bearers, w)
 		}
-		r.names[s] = n
+		r.usedNames[s] = n
 	}
 }
 

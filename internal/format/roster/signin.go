@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // A SignIn says whose some writes are, though their token is a browser's and stays with its server. It gives no right.
@@ -26,5 +27,5 @@ func (r *Roster) SignIns() []SignIn { return slices.Clip(r.signIns) }
 
 // SignsOut reports whether the act ends every sign-in of a name.
 func (a Act) SignsOut(name string) bool {
-	return a.Change.SignedOut != 0 && a.Change.Token != nil && PlainName(a.Change.Token.Name) == PlainName(name)
+	return a.Change.SignedOut != 0 && a.Change.Token != nil && names.Same(a.Change.Token.Name, name)
 }

@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 	"lifeboat/internal/model/trust"
 )
 
@@ -55,7 +56,7 @@ type state struct {
 	kits
 	lineage
 	opinions
-	names map[subject]name
+	usedNames map[subject]usedName
 	decisions
 	voidActs
 	vouched
@@ -65,7 +66,7 @@ type state struct {
 // refold starts from nothing. Revocations of servers go first, since they void other records.
 func (r *Roster) refold() {
 	r.state = state{byLine: map[event.PhoneID]int{}, byName: map[string]int{}, revoked: map[trust.Key]Revocation{}}
-	r.opinions, r.names = newOpinions(), map[subject]name{}
+	r.opinions, r.usedNames = newOpinions(), map[subject]usedName{}
 	var revoking []Act
 	changes := map[event.Term][]Change{}
 	for _, term := range r.terms {
@@ -225,12 +226,12 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 
 func (r *Roster) admit(m Member) {
 	if _, taken := r.byLine[m.Line]; !taken {
-		if i, taken := r.byName[m.Name]; taken {
+		if i, taken := r.byName[names.Plain(m.Name)]; taken {
 			r.members[i].Label = fmt.Sprintf("%s (former %04x)", m.Name, uint16(r.members[i].Line))
 		}
 		m.Label = m.Name
 		r.byLine[m.Line] = len(r.members)
-		r.byName[m.Name] = len(r.members)
+		r.byName[names.Plain(m.Name)] = len(r.members)
 		r.members = append(r.members, m)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/names"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/memstore"
@@ -74,11 +75,11 @@ func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time)
 	waiting := map[string]bool{} // the names whose revocations have yet to be recorded
 	for hash, file := range local {
 		if _, recorded := r.Token(hash); file.WholeName && !recorded {
-			waiting[roster.PlainName(file.Name)] = true
+			waiting[names.Plain(file.Name)] = true
 		}
 	}
 	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool {
-		return t.Revoked || local[t.Hash].Revoked || waiting[roster.PlainName(t.Name)]
+		return t.Revoked || local[t.Hash].Revoked || waiting[names.Plain(t.Name)]
 	})
 	for hash, file := range local {
 		if _, known := r.Token(hash); !known && FileStands(file, r, now) {
@@ -142,15 +143,15 @@ func ShareTokens(ctx context.Context, backend Backend, files token.Store) error 
 // recordTokens logs the revocation of a name once, though it leaves a file for each token. A browser that signs out revokes nothing of the site's.
 // Revocations of names go first, so that the record of a token that was made after one says so.
 func recordTokens(s *server.Server, local map[token.Hash]token.Token) (err error) {
-	var names, others []token.Token
+	var wholeNames, others []token.Token
 	for _, file := range local {
 		if file.WholeName {
-			names = append(names, file)
+			wholeNames = append(wholeNames, file)
 		} else {
 			others = append(others, file)
 		}
 	}
-	for _, file := range append(names, others...) {
+	for _, file := range append(wholeNames, others...) {
 		record := func(s *server.Server) { err = s.RecordToken(recordOf(file)) }
 		switch {
 		case file.WholeName:

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/names"
 	"lifeboat/internal/storage/durable"
 )
 
@@ -64,7 +64,7 @@ func (s Store) LatestSignOut(name string) (request Hash, made bool) {
 }
 
 func (s Store) latestSignOutPath(name string) string {
-	return s.path(HashOf(roster.PlainName(name)), signOutExt)
+	return s.path(HashOf(names.Plain(name)), signOutExt)
 }
 
 // Lapsed reports whether a sign-in's week is over.

@@ -29,6 +29,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // A Desk checks an operator's requests. Apart from Retirements, it changes nothing itself.
@@ -52,7 +53,7 @@ func NewDesk(clock *sitetime.Clock, h *history.History, table *clients.Table, t 
 // Named finds a line by what the status calls it.
 func (d *Desk) Named(name string) (roster.Member, error) {
 	for _, m := range d.history.Roster.Members() {
-		if m.Label == name {
+		if names.Same(m.Label, name) {
 			return m, nil
 		}
 	}

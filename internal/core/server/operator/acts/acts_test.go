@@ -17,8 +17,8 @@ func TestAnActIsPendingUntilThreePhonesHoldIt(t *testing.T) {
 	change, err := desk.WriteOffPhone("di", true)
 	storetest.Must(t, err)
 	storetest.Must(t, h.Roster.Append(h.Roster.Highest(), h.Signer().Secret, *change))
-	if again, err := desk.WriteOffPhone("di", true); again != nil || err != nil {
-		t.Errorf("repeating it gives %v and %v", again, err)
+	if again, err := desk.WriteOffPhone("di", true); again == nil || err != nil {
+		t.Errorf("repeating it records nothing, or fails: %v", err)
 	}
 	for held, name := range []string{"ann", "bo", "cy"} {
 		m, err := desk.Named(name)

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/storage/store"
 )
@@ -172,7 +173,7 @@ func (b *Slips) find(join *wire.Join) (*slip, error) {
 
 // CheckNameFree refuses a name that an enrolled phone has.
 func (b *Slips) CheckNameFree(name string) error {
-	if slices.ContainsFunc(b.roster.Members(), func(m roster.Member) bool { return m.Label == name && clients.Expected(m) }) {
+	if slices.ContainsFunc(b.roster.Members(), func(m roster.Member) bool { return names.Same(m.Label, name) && clients.Expected(m) }) {
 		return fmt.Errorf("a phone named %q is already enrolled; choose another name, or write that phone off first", name)
 	}
 	return nil
@@ -181,7 +182,7 @@ func (b *Slips) CheckNameFree(name string) error {
 // CheckNames says why a phone cannot have a name and a ward, if it cannot.
 func CheckNames(name, ward string) error {
 	switch {
-	case strings.TrimSpace(name) == "":
+	case names.Plain(name) == "":
 		return errors.New("a phone needs a name")
 	case len(name) > MaxNameBytes || len(ward) > MaxNameBytes:
 		return fmt.Errorf("a name or a ward is at most %d bytes", MaxNameBytes)
@@ -212,7 +213,7 @@ func (b *Slips) Cancellations(name string) (changes []roster.Change, err error) 
 		return nil, err
 	}
 	for id, made := range b.made {
-		if made.Name == name && b.usable(made) {
+		if names.Same(made.Name, name) && b.usable(made) {
 			changes = append(changes, roster.Change{Cancel: &roster.Cancellation{Slip: id, Name: name}})
 		}
 	}

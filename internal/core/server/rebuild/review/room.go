@@ -23,6 +23,7 @@ type room struct {
 	bytes      int     // of the undecided records; it may be too high, until the next MakeRoom
 	counted    listing // as it was when those were last counted
 	turnedAway map[event.ID]bool
+	wanted     bool // something has been turned away since there was last room
 }
 
 // Full reports whether no more events can be held.
@@ -34,7 +35,7 @@ func (q *Queue) fits(e *event.Event) bool {
 
 // turnAway notes a write that does not fit. The last that can be listed stands for any more, whatever their charts.
 func (q *Queue) turnAway(e *event.Event) {
-	if q.turnedAway[e.ID] || len(q.turnedAway) >= MaxListed {
+	if q.wanted = true; q.turnedAway[e.ID] || len(q.turnedAway) >= MaxListed {
 		return
 	}
 	q.turnedAway[e.ID] = true
@@ -58,7 +59,7 @@ func (q *Queue) givenUp(id event.ID) bool {
 func (q *Queue) MakeRoom() bool {
 	maps.DeleteFunc(q.turnedAway, func(id event.ID, _ bool) bool { return q.history.HasEvent(id) || q.givenUp(id) })
 	now := listing{held: len(q.unsettled), acts: q.history.Roster.CountActs()}
-	if q.bytes < maxWithPictures && len(q.turnedAway) == 0 || now == q.counted {
+	if q.bytes < maxWithPictures || now == q.counted {
 		return false
 	}
 	before := q.bytes
@@ -69,5 +70,9 @@ func (q *Queue) MakeRoom() bool {
 		}
 	}
 	fellBelow := func(limit int) bool { return before >= limit && q.bytes < limit }
-	return len(q.turnedAway) > 0 && (fellBelow(maxBytes) || fellBelow(maxWithPictures))
+	if !q.wanted || !fellBelow(maxBytes) && !fellBelow(maxWithPictures) {
+		return false
+	}
+	q.wanted = false
+	return true
 }
