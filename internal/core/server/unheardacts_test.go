@@ -235,6 +235,22 @@ func TestAWriteOffThatMissedAPhoneOfItsNameIsListed(t *testing.T) {
 	}
 }
 
+func TestAnyServerKnowsThatAWriteCameBeforeItsPhonesWriteOff(t *testing.T) {
+	s := newShifts(t)
+	s.run(10 * time.Second)
+	id := s.allergy(s.amal) // nothing is stamped between this and the write-off
+	s.run(10 * time.Second)
+	check(t, s.server.WriteOffPhone("amal", true))
+	s.run(time.Second)
+	s.replace()
+	s.wake(s.day...)
+	s.wake(s.amal)
+	s.run(10 * time.Second)
+	if m := named(s.server.Roster(), "amal"); !s.server.Has(id) || !m.WrittenOff {
+		t.Fatalf("her phone is %+v", m)
+	}
+}
+
 func TestRevokingATokensNameEndsEveryEarlierTokenAndFlagsItsLaterWrites(t *testing.T) {
 	s := newShifts(t)
 	heard, unheard, later := event.Hash{1}, event.Hash{2}, event.Hash{3}

@@ -51,7 +51,8 @@ const actsCard = (acts) =>
   card(
     acts.some((act) => act.instead) ? "Acts to decide on" : "Acts of a revoked server",
     acts.some((act) => !act.instead) && h("p", {}, "A revoked server's acts may be the site's own, or a thief's."),
-    acts.some((act) => act.instead) && h("p", {}, "Acts clash when each is made on a server that has not heard of the other."),
+    acts.some((act) => act.instead) &&
+      h("p", {}, "Acts clash when each is made on a server that has not heard of the other."),
     h("p", {}, "Make again those that you want, and dismiss the others."),
     table(["Act", "Meanwhile", ""], acts.map(actRow)),
   );

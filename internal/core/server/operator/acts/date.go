@@ -8,10 +8,11 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A write-off's record has no time, so only the run of the server that made it knows when that was. Any other works it
-// out: the record is in a term whose opening is dated, and it names the last position that had been stamped.
+// A write-off's record has its time only if two clocks agreed on that, and none had up to 0.8.0. Otherwise only the run of the
+// server that made it knows when that was. Any other works it out: the record is in a term whose opening is dated,
+// and it names the last position that had been stamped.
 //
-// Limits: if nothing was stamped between a phone's last write and its write-off, and the term was open before both, no other
+// Limits: if the record has no time, nothing was stamped between a phone's last write and its write-off, and the term was open before both, no other
 // server can tell that the write came first. One that is handed that write within the hour waits for the phone again.
 // A write that was not sent unasked is judged by its phone's clock. If that dates it before the write-off, only the next one ends it.
 
@@ -24,6 +25,9 @@ type date struct {
 func (d *Desk) dateOf(act roster.Act) date {
 	if at, here := d.recordedAt[act.Record]; here {
 		return date{earliest: at, latest: at, final: true}
+	}
+	if asked := act.Change.Asked; asked != nil && d.unlessAhead(asked.Time) != 0 {
+		return date{earliest: asked.Time, latest: asked.Time, final: true}
 	}
 	when := date{earliest: d.unlessAhead(d.history.Roster.OpenedBy(act.Record.Term)), latest: math.MaxInt64, final: true}
 	stamped := act.Change.Stamped
