@@ -84,6 +84,8 @@ func (d *Desk) Describe(c roster.Change) string {
 		return "the enrolment of phone " + label(roster.IDOf(c.Enrol.Key))
 	case c.Set != nil:
 		return "the setting of " + c.Set.Name
+	case c.Cancel != nil && c.Asked != nil:
+		return "the revocation of phone " + c.Cancel.Name
 	case c.Cancel != nil:
 		return "the cancellation of a slip for " + c.Cancel.Name
 	case c.Review != nil:
