@@ -196,15 +196,25 @@ export class Phone {
     await this.fill(fields);
     await this.press("Record");
     if (warning) await this.sees(warning).then(() => this.goOn());
-    await this.page.locator("#screen form").waitFor({ state: "detached" });
+    await this.page.locator("#screen form").waitFor({ state: "detached" }).catch(this.#explain);
   }
 
-  /** Goes past the findings that the open form shows, in any language, with a reason if it has a danger. */
+  /**
+   * Goes past the findings that the open form shows, in any language, with a reason if it has a danger. The press checks
+   * again, and rightly stops at any finding that is new, as when the server has fallen silent meanwhile.
+   */
   async goOn(reason = "The doctor has decided") {
     const footer = this.page.locator("#screen footer");
-    await footer.locator(".finding").first().waitFor().catch(this.#explain);
-    if (await footer.locator(".finding.danger").count()) await footer.getByRole("textbox").fill(reason);
-    await this.press(await footer.getByRole("button").innerText());
+    const findings = footer.locator(".finding");
+    await findings.first().waitFor().catch(this.#explain);
+    const read = new Set();
+    for (let shown = await findings.allTextContents(); shown.some((text) => !read.has(text));) {
+      for (const text of shown) read.add(text);
+      if (await footer.locator(".finding.danger").count()) await footer.getByRole("textbox").fill(reason);
+      await this.press(await footer.getByRole("button").innerText());
+      await this.page.locator("#screen form > [inert]").waitFor({ state: "detached" }).catch(this.#explain);
+      shown = await findings.allTextContents();
+    }
   }
 
   /**
