@@ -129,6 +129,8 @@ type Change struct {
 	// MarksUnlinked goes with an Opening: what is imported in the term without its link has event.Unlinked. Releases up to
 	// 0.5.0 gave it none.
 	MarksUnlinked bool `cbor:"110,keyasint,omitempty"`
+	// Held goes with an Opening: the entries that its server had.
+	Held *Holding `cbor:"360,keyasint,omitempty"`
 	// Override goes with an Enrolment that the operator let through before other phones held it.
 	Override bool `cbor:"31,keyasint,omitempty"`
 	// EnrolledAs goes with an Enrolment: the phone's first role.

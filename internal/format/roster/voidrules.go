@@ -75,7 +75,7 @@ var voidRules = []voidRule{
 	{field: "Blind"}, {field: "Holes"}, {field: "Bounds"}, {field: "Before"},
 
 	// Nor does its housekeeping. An opening still names the key that seals its term, which the log keeps.
-	{field: "Open", with: []string{"Follows", "MarksUnlinked"}},
+	{field: "Open", with: []string{"Follows", "MarksUnlinked", "Held"}},
 	{field: "Sighting", with: []string{"Certified"}},
 	{field: "Address"}, {field: "BeganSmall"}, {field: "Logged"}, {field: "Dealing"}, {field: "GroupsDealt"},
 	{field: "BarRevoked"}, {field: "RescueAddresses"}, {field: "LeftShares"},
