@@ -34,3 +34,31 @@ func TestTheCallerThatMeetsAPauseIsAnsweredInTheNextTerm(t *testing.T) {
 		}))
 	}
 }
+
+func TestAStandbyThatHasStoodStillAsksAgainBeforeItTakesOver(t *testing.T) {
+	var v vigil
+	now := time.Now()
+	listen := func(d time.Duration) {
+		for end := now.Add(d); now.Before(end); v.look(now, false) {
+			now = now.Add(reviewEvery)
+		}
+	}
+	expect := func(when string, unled time.Duration, awake bool) {
+		t.Helper()
+		if gotUnled, gotAwake := v.unledFor(now); gotUnled != unled || gotAwake != awake {
+			t.Errorf("%s, it has heard no leader for %s, and is awake: %v", when, gotUnled, gotAwake)
+		}
+	}
+	v.look(now, true)
+	listen(time.Second)
+	expect("at first", time.Second, true)
+	now = now.Add(time.Minute)
+	expect("before it has noticed a pause", time.Second, false)
+	v.look(now, false)
+	listen(time.Second)
+	expect("just after", 2*time.Second, false)
+	listen(time.Second)
+	expect("later", 3*time.Second, true)
+	v.look(now, true)
+	expect("with a leader", 0, true)
+}

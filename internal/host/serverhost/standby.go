@@ -53,8 +53,8 @@ var standbyAdvice = map[server.StandbyState]string{
 
 // A standby is the role of a server that waits to be needed.
 type standby struct {
-	called  atomic.Bool
-	lastLed atomic.Pointer[time.Time] // when a leader was last heard, or the wait began
+	called atomic.Bool
+	vigil  vigil
 
 	mu    sync.Mutex
 	shown *roster.Roster // what callers have shown, by which it tells the site's phones from others; it is not stored
@@ -72,7 +72,7 @@ func (h *Host) standsBy() bool {
 // cannot reach the leader than it has.
 func (h *Host) standBy(ctx context.Context) (called, stranded bool) {
 	r := role{standby: &standby{shown: h.emptyRoster()}, callers: &callers{}}
-	r.standby.lastLed.Store(new(time.Now()))
+	r.standby.vigil.look(time.Now(), true)
 	h.waiting.Store(true)
 	h.setRole(r)
 	defer h.setRole(role{})
@@ -84,8 +84,9 @@ func (h *Host) standBy(ctx context.Context) (called, stranded bool) {
 	}
 	var said string
 	for !called && wake.After(ctx, reviewEvery/4) {
-		if leader, led := h.leaderSince(fresh); led {
-			r.standby.lastLed.Store(&leader.At)
+		leader, led := h.leaderSince(fresh)
+		r.standby.vigil.look(time.Now(), led)
+		if led {
 			h.rememberLeader(leader.Address)
 			stranded = r.callers.stranded(time.Now()) > leader.Phones && leader.Verdict != string(server.StandbyRevoked)
 		}
@@ -159,7 +160,8 @@ func (h *Host) isNeeded(r role, since time.Time) bool {
 	if _, led := h.leaderSince(silence); r.standby == nil || led || time.Since(since) < sendOnAfter {
 		return false
 	}
-	return !slices.ContainsFunc(h.peers.Since(time.Now().Add(-fresh)), mayTakeOver) || time.Since(*r.standby.lastLed.Load()) > yieldFor
+	unled, awake := r.standby.vigil.unledFor(time.Now())
+	return awake && (!slices.ContainsFunc(h.peers.Since(time.Now().Add(-fresh)), mayTakeOver) || unled > yieldFor)
 }
 
 // answerCall takes over for a phone. A request alone proves nothing, since a phone that has found another server may

@@ -127,7 +127,16 @@ func TestGapsAtTheEndOfAnExportAreKnownTwoSitesLater(t *testing.T) {
 func TestAnExportWithGapsSaysSoToTheSiteThatImportsIt(t *testing.T) {
 	t.Parallel()
 	s, _ := withAnAbsentPage(t)
-	file := s.expect(request{path: v1 + "export?partial"}, 200, fields{"missing_through.0": ":4"}).Body.String()
+	file := s.expect(request{path: v1 + "export?partial"}, 200, nil).Body.String()
+	missing := 0
+	for _, end := range gjson.Get(file, "missing_through").Array() { // one for each term that the lost page's writes fell in
+		var last event.Position
+		check(last.UnmarshalText([]byte(end.Str)))
+		missing += int(last.Seq)
+	}
+	if missing != 4 {
+		t.Errorf("the export says that it lacks %d entries: %.300s", missing, file)
+	}
 	moved := newSite(t, 3, server.Config{})
 	moved.importLines(file)
 	moved.expect(request{path: v1 + "status"}, 200, fields{"except": "4 entries of a former site"})
