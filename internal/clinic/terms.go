@@ -31,7 +31,7 @@ func signFacts() (facts []func(*record.Record) string) {
 
 // detailsInDoubt does the same for what registrations give, where no other alert would.
 func detailsInDoubt(in *record.Inbox, k record.Knowledge, p person) {
-	registrations := p.stays.Last().Landmarks.Of(record.KindRegister)
+	registrations := p.stays.Last().Ticking.Of(record.KindRegister)
 	if registrations.InOneTerm() {
 		return
 	}

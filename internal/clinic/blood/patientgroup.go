@@ -26,10 +26,10 @@ func Groupings(h record.History) (found record.History) {
 // currentGroups is current, for groupings. An arrival replaces no group that is given, since it may be somebody else's,
 // and nobody's group changes between two stays.
 func currentGroups(k record.Knowledge, groupings record.History) record.History {
-	unreplaced := k.Current(groupings)
+	unreplaced := k.CurrentDetail(groupings)
 	fromPaper := newGroupsFromPaper(k, groupings)
 	k.BlindArrivals = true
-	return slices.DeleteFunc(record.Weave(k.Current(groupings), fromPaper), func(r *record.Record) bool {
+	return slices.DeleteFunc(record.Weave(k.CurrentDetail(groupings), fromPaper), func(r *record.Record) bool {
 		return words.IsUnknown(writtenGroup(r)) && (!slices.Contains(unreplaced, r) || len(fromPaper) > 0 && r.Before(fromPaper.Last()))
 	})
 }
@@ -41,7 +41,7 @@ func newGroupsFromPaper(k record.Knowledge, groupings record.History) (found rec
 	for i, r := range groupings {
 		repeats := func(earlier *record.Record) bool { return SameGroup(writtenGroup(earlier), writtenGroup(r)) }
 		changes := func(later *record.Record) bool { return !later.Admits() && k.Saw(later, r) }
-		if r.Admits() && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
+		if r.TellsOfArrival() && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
 			found = append(found, r)
 		}
 	}

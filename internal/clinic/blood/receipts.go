@@ -73,7 +73,7 @@ func contentsOf(h record.History) contents {
 	}
 	var k record.Knowledge
 	named := giving(productOf)
-	c := contents{groups: k.Current(giving(groupOf)), products: k.Current(named), expiries: k.Current(giving(statedExpiry))}
+	c := contents{groups: k.CurrentDetail(giving(groupOf)), products: k.CurrentDetail(named), expiries: k.CurrentDetail(giving(statedExpiry))}
 	// A receipt with a new product is more likely to be of another bag than to correct the first. So it replaces nothing,
 	// until a further receipt repeats one of the products.
 	confirms := func(r *record.Record) bool {

@@ -80,6 +80,7 @@ type dose struct {
 	named  bool   // staff have said which order it is under, or that it is under none
 
 	sortsAs *record.Record // its record or, for a version that came late, the newer one that it goes before
+	lag     int64          // how far into its minute it sorts, to follow the doses of that minute that its author had seen
 }
 
 // An allergy is an Allergy with its record.
@@ -196,14 +197,29 @@ func newDose(r *record.Record) *dose {
 func (l *List) readDoses() {
 	for _, r := range l.chart.History.Of(record.KindDose) {
 		if !r.EnteredInError() {
-			l.doses = append(l.doses, newDose(r))
+			d := newDose(r)
+			d.lag = l.lagOf(d)
+			l.doses = append(l.doses, d)
 		}
 	}
 	slices.SortFunc(l.doses, byGiving)
 }
 
+// lagOf weighs a dose against those that have been read before it. The versions of a FHIR dose have an order of their own.
+func (l *List) lagOf(d *dose) (lag int64) {
+	if d.record.Untimed() || d.record.Field("resourceType") != "" {
+		return 0
+	}
+	for _, seen := range record.Tail(l.doses, record.LeastReach) {
+		if l.chart.Knowledge.FollowsInMinute(d.record, seen.record) {
+			lag = max(lag, seen.At+seen.lag+1-d.At)
+		}
+	}
+	return min(lag, minute)
+}
+
 func byGiving(a, b *dose) int {
-	return cmp.Or(cmp.Compare(a.At, b.At), byWriting(a.sortsAs, b.sortsAs))
+	return cmp.Or(cmp.Compare(a.At+a.lag, b.At+b.lag), byWriting(a.sortsAs, b.sortsAs))
 }
 
 // asOrdered gives the dose with whatever it leaves out taken from its order.

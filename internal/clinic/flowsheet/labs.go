@@ -46,7 +46,7 @@ func Labs(results record.History) (panels []Column, others record.History) {
 // A record whose test is not known is always among them, and so is one with a critical result.
 func LatestResults(stay record.History) (latest record.History) {
 	results := slices.DeleteFunc(slices.Clone(stay), func(r *record.Record) bool { return !IsResult(r) || r.EnteredInError() })
-	slices.SortStableFunc(results, record.ByTime)
+	results = record.Knowledge{}.InCareOrder(results)
 	met := map[string]bool{}
 	for _, r := range slices.Backward(results) {
 		tests := resultsIn(r)

@@ -37,7 +37,7 @@ func withdraws(k record.Knowledge, r, gave *record.Record, value string) bool {
 
 // registrations gives the patient's in the order in which they count, so that the last decides. Those of a wristband that has
 // a name come after those of an unknown patient, whose age was a guess. Then this stay's come after earlier ones', and
-// then the surviving wristband's after a duplicate's.
+// then the surviving wristband's after a duplicate's. A backdated change comes after all that its author had seen.
 func (p *Person) registrations(chart *stays.Chart) record.History {
 	all := chart.InCareOrder(p.Of(record.KindRegister))
 	named := map[string]bool{}
@@ -56,7 +56,7 @@ func (p *Person) registrations(chart *stays.Chart) record.History {
 		}
 		ranks[rank] = append(ranks[rank], r)
 	}
-	return slices.Concat(ranks[:]...)
+	return chart.AsMended(slices.Concat(ranks[:]...))
 }
 
 func complaintOf(r *record.Record) string { return r.Field("complaint") }
@@ -65,7 +65,7 @@ func complaintOf(r *record.Record) string { return r.Field("complaint") }
 func complaint(chart *stays.Chart) string {
 	var standing record.History
 	met := map[string]bool{}
-	for _, r := range slices.Backward(chart.Last().Landmarks.Of(record.KindRegister)) {
+	for _, r := range slices.Backward(chart.Last().Ticking.Of(record.KindRegister)) {
 		if met[r.Band()] || complaintOf(r) == "" && !r.Clears("complaint") {
 			continue
 		}

@@ -58,6 +58,8 @@ func (k Knowledge) Unreplaced(h History) History {
 func (k Knowledge) Outdates(later, earlier *Record) bool {
 	apart := later.CareTime() - earlier.CareTime()
 	switch {
+	case k.FollowsInMinute(later, earlier):
+		return true
 	case apart <= 0 || !later.DoneEarlier() && !earlier.DoneEarlier():
 		return false
 	case k.MayBeLater(earlier, later):
@@ -109,10 +111,12 @@ func (h History) withByTime(others History) History {
 // Precedes reports whether a record's care came before that of one which is listed before it.
 func (k Knowledge) Precedes(r, listed *Record) bool {
 	switch {
-	case !r.DoneEarlier() && k.follows(r, listed):
+	case (!r.DoneEarlier() || r.DatedAs(listed)) && k.follows(r, listed):
 		return false
-	case !listed.DoneEarlier() && k.SawAhead(listed, r):
+	case (!listed.DoneEarlier() || listed.DatedAs(r)) && k.SawAhead(listed, r):
 		return true
+	case r.DoneEarlier() && r.DatedAs(listed) && r.SentFromOutsideAfter(listed):
+		return false
 	case !r.DoneEarlier() && !listed.DoneEarlier() && listed.StampedBefore(r):
 		return false // however fast the other's clock was
 	}

@@ -33,7 +33,7 @@ type Stay struct {
 	Records record.History
 	// Landmarks are its registrations, moves, operations and discharges, in order of care.
 	Landmarks record.History
-	// Ticking are the registrations and the site's own items, which can tick the daily report, in order of care.
+	// Ticking are the registrations and the site's own items, which can tick the daily report, in the order in which they count.
 	Ticking record.History
 	// Doubtful are the records that make it Unconfirmed.
 	Doubtful record.History
@@ -137,6 +137,7 @@ func (c *Chart) summarise(s *Stay) {
 	if items := slices.DeleteFunc(s.Records.Of(record.ListedKinds...), ticksNothing); len(items) > 0 {
 		s.Ticking = c.InCareOrder(slices.Concat(s.Ticking, items).InHistoryOrder())
 	}
+	s.Ticking = c.AsMended(s.Ticking)
 	if len(s.arrivals) > 0 {
 		s.Arrival = s.arrivals[0]
 	} else {

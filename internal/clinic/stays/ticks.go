@@ -37,7 +37,7 @@ func ticksIn(r *record.Record, field string) (ticks []Tick) {
 	return ticks
 }
 
-// Ticked gives what the stay's registrations and problems have ticked and not taken back, each item as it was first ticked.
+// Ticked gives what the stay's registrations and problems have ticked and not taken back, each item by its earliest tick.
 func (s *Stay) Ticked() (ticked []Tick) {
 	index := map[string]int{} // by code
 	for _, r := range s.Ticking {
@@ -48,9 +48,12 @@ func (s *Stay) Ticked() (ticked []Tick) {
 			}
 		}
 		for _, tick := range TicksOf(r) {
-			if _, stands := index[tick.Code()]; !stands {
+			switch i, stands := index[tick.Code()]; {
+			case !stands:
 				index[tick.Code()] = len(ticked)
 				ticked = append(ticked, tick)
+			case r.DoneEarlier() && r.CareTime() < ticked[i].Record.CareTime():
+				ticked[i] = tick
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (a *App) flowsheet(q Query) Flowsheet {
 	sheet.FluidsInDoubt = flowsheet.StillCounted(p.FluidsInDoubt, a.siteNow())
 
 	results := slices.DeleteFunc(slices.Clone(p.LastStay.Records), func(r *record.Record) bool { return !flowsheet.IsResult(r) && r.Kind != record.KindXRay })
-	slices.SortStableFunc(results, record.ByTime)
+	results = record.Knowledge{}.InCareOrder(results)
 	earlierResults := max(len(results)-most, 0)
 	panels, others := flowsheet.Labs(results[earlierResults:])
 	sheet.Labs, sheet.OtherResults = panels, a.dated(others...)
