@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/finding"
-	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -50,11 +49,7 @@ func (s Site) Check(w event.Write, now int64) (finding.List, error) {
 // size gives what the patient's doses are judged by, at a time in Unix milliseconds.
 func (p person) size(now int64) drugs.Patient {
 	const grown = 16
-	details := p.Details(p.stays)
-	years, known := identity.YearsOn(time.UnixMilli(now).UTC(), details.Age, details.Born)
-	if !known {
-		years, known = identity.RoughYearsOf(details.Age)
-	}
+	years, known := p.Details(p.stays).YearsOn(now)
 	return drugs.Patient{Kg: p.weight(), Child: known && years < grown}
 }
 

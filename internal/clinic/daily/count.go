@@ -242,13 +242,16 @@ func (t *tally) leaveOut(c Counted, reason string) {
 	t.uncounted[reason].add(c)
 }
 
-// band gives the patient's age band on a day.
+// band gives the patient's age band on a day. It is not known if a year or a month of birth leaves a choice of two.
 func (p *Patient) band(day time.Time) int {
-	years, known := identity.YearsOn(day, p.age, p.born)
-	if !known {
+	age, known := identity.AgeOn(day, p.age, p.born)
+	if !known || bandOf(age.Least) != bandOf(age.Most) {
 		return unknownAge
 	}
-	band := 0
+	return bandOf(age.Least)
+}
+
+func bandOf(years float64) (band int) {
 	for band < len(bandEnds) && years >= bandEnds[band] {
 		band++
 	}

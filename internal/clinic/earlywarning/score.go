@@ -10,7 +10,6 @@ package earlywarning
 
 import (
 	"slices"
-	"time"
 
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
@@ -142,10 +141,7 @@ type Score struct {
 // Score scores some readings by the thresholds for a patient's age.
 func (t *Table) Score(who identity.Identity, readings Readings) Score {
 	at := readings.At()
-	years, known := identity.YearsOn(time.UnixMilli(at).UTC(), who.Age, who.Born)
-	if !known {
-		years, known = identity.RoughYearsOf(who.Age)
-	}
+	years, known := who.YearsOn(at)
 	if !known && who.Age+who.Born != "" && len(t.scales) > 1 {
 		return t.atAnyAge(readings)
 	}

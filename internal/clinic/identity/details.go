@@ -3,16 +3,19 @@ package identity
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 )
 
-// Details folds a patient's registrations. Its blood group is only the last that was given.
+// Details folds a patient's registrations. Its blood group is only the last that was given. An age and a birth tell
+// of one thing, so the later takes away the other if they cannot both stand. Given together, the age stays, as staff can mend that.
 func (p *Person) Details(chart *stays.Chart) (id Identity) {
 	fields := id.fields()
 	givenBy := map[string]*record.Record{}
+	var agedOn time.Time
 	for _, r := range p.registrations(chart) {
 		before := id
 		id.Update(r)
@@ -24,6 +27,14 @@ func (p *Person) Details(chart *stays.Chart) (id Identity) {
 			default:
 				givenBy[name] = r
 			}
+		}
+		if given := identityIn(r); given.Age != "" && given.Age == id.Age {
+			agedOn = dayOf(r)
+			if gainsays(id.Age, agedOn, id.Born, given.Born == "" && !r.Admits()) {
+				id.Born = ""
+			}
+		} else if given.Born != "" && gainsays(id.Age, agedOn, id.Born, !r.Admits()) {
+			id.Age = ""
 		}
 	}
 	id.Complaint = complaint(chart)

@@ -1,10 +1,9 @@
 package identity
 
 import (
-	"math"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
@@ -21,6 +20,7 @@ type Rival struct {
 	Records []event.ID `json:"records"`
 
 	registrations record.History
+	agedOn        time.Time // when the age was given
 }
 
 // mostRivals keeps a wristband that was used for a whole list of patients quick to fold, and its alert readable.
@@ -35,19 +35,27 @@ type trait struct {
 
 var traits = []trait{
 	{"name", func(id *Identity) *string { return &id.Name }, sameName},
-	{"sex", func(id *Identity) *string { return &id.Sex }, startAlike},
+	{"sex", func(id *Identity) *string { return &id.Sex }, sameSex},
 	{"age", func(id *Identity) *string { return &id.Age }, sameAge},
 	{"born", func(id *Identity) *string { return &id.Born }, startAlike},
 }
 
 func (t trait) differs(a, b *Identity) bool {
-	return t.given(a) && t.given(b) && !t.agree(words.Fold(*t.of(a)), words.Fold(*t.of(b)))
+	return t.given(a) && t.given(b) && !t.agree(*t.of(a), *t.of(b))
 }
 
-func (t trait) given(id *Identity) bool {
-	value := words.Fold(*t.of(id))
-	return value != "" && !strings.HasPrefix(value, "unknown")
+func (t trait) given(id *Identity) bool { return !words.IsUnknown(*t.of(id)) }
+
+// differsFrom reports whether what a registration claims on some day cannot be true of the rival. Where one has only an
+// age and the other only a birth, those are compared.
+func (rival *Rival) differsFrom(claim *Identity, day time.Time) bool {
+	return slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) }) ||
+		rival.Age+claim.Born == "" && gainsays(claim.Age, day, rival.Born, false) ||
+		rival.Born+claim.Age == "" && gainsays(rival.Age, rival.agedOn, claim.Born, false)
 }
+
+// dayOf is when a registration's age was true.
+func dayOf(r *record.Record) time.Time { return record.InZone(r.CareTime(), r.Zone) }
 
 // incomparable reports whether two identities each describe somebody, and have no trait in which they could agree or differ.
 func incomparable(a, b *Identity) bool {
@@ -76,8 +84,8 @@ func (p *Person) arrivesAgain(r *record.Record, rival Rival, discharges record.H
 
 // sameName allows for another order of the words, for words that may be joined, and for a name that is only part of the other.
 func sameName(a, b string) bool {
-	words := func(name string) []string {
-		return strings.FieldsFunc(name, func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
+	split := func(name string) []string {
+		return strings.FieldsFunc(words.Fold(name), func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
 	}
 	within := func(part, whole []string) bool {
 		slices.Sort(whole)
@@ -87,21 +95,16 @@ func sameName(a, b string) bool {
 		})
 	}
 	either := func(a, b []string) bool { return within(a, b) || within(b, a) }
-	return either(words(a), words(b)) || either(joinParticles(words(a)), joinParticles(words(b)))
+	return either(split(a), split(b)) || either(joinParticles(split(a)), joinParticles(split(b)))
 }
 
-// startAlike takes M for male and F for female, and allows for a date of birth that is only a year or a month.
-func startAlike(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
-
-// sameAge allows for two people's guesses: a fifth of the age, and at least a year.
-func sameAge(a, b string) bool {
-	x, errX := strconv.ParseFloat(a, 64)
-	y, errY := strconv.ParseFloat(b, 64)
-	if errX != nil || errY != nil {
-		return a == b
-	}
-	return math.Abs(x-y) <= max(1, max(x, y)/5)
+// startAlike allows for a word that is cut short, and for a date of birth that is only a year or a month.
+func startAlike(a, b string) bool {
+	a, b = words.Fold(a), words.Fold(b)
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
 }
+
+func sameSex(a, b string) bool { return startAlike(a, b) || SexOf(a) != "" && SexOf(a) == SexOf(b) }
 
 // Rivals raises the registrations of one wristband that describe different people. Those of two merged wristbands
 // are not compared, since whoever merged them has said that they are one person. It is given the discharge that ended
@@ -170,7 +173,7 @@ func (p *Person) rivalsIn(site record.Site, registrations, discharges record.His
 			if incomparable(&rival.Identity, claim) {
 				return !p.arrivesAgain(r, rival, discharges)
 			}
-			return !slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) })
+			return !rival.differsFrom(claim, dayOf(r))
 		})
 		if i < 0 && len(rivals) == mostRivals {
 			continue // it is found once some of the others have been split off
@@ -180,6 +183,9 @@ func (p *Person) rivalsIn(site record.Site, registrations, discharges record.His
 			rivals = append(rivals, Rival{Place: stays.Place{Ward: site.WardOf(r)}})
 		}
 		rivals[i].take(*claim)
+		if claim.Age != "" {
+			rivals[i].agedOn = dayOf(r)
+		}
 		rivals[i].Place = rivals[i].Place.Then(stays.PlaceOf(r))
 		rivals[i].registrations = append(rivals[i].registrations, r)
 	}
@@ -197,6 +203,17 @@ func identityClaims(k record.Knowledge, registrations record.History) map[*recor
 		spelt[r.Key(record.PatientType)] = true
 		claim := identityIn(r)
 		claims[r] = &claim
+		for _, seen := range slices.Concat(record.Tail(standing["born"], record.LeastReach), record.Tail(standing["age"], record.LeastReach)) {
+			if arrival || claim.Age+claim.Born == "" || !k.Saw(r, seen) {
+				continue
+			}
+			if gainsays(claim.Age, dayOf(r), claims[seen].Born, true) {
+				claims[seen].Born = ""
+			}
+			if gainsays(claims[seen].Age, dayOf(seen), claim.Born, true) {
+				claims[seen].Age = ""
+			}
+		}
 		for _, t := range traits {
 			if *t.of(&claim) == "" && !r.Clears(t.field) {
 				continue

@@ -2,7 +2,6 @@ package patientlist
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,16 +107,11 @@ func wholeAge(a, b string) string {
 	return a
 }
 
-// checkAge refuses a row whose age and birth are further apart than an estimate or an old list explains.
+// checkAge refuses a row whose age fits its birth neither now nor on the day that the patient came.
 func (p *Patient) checkAge(now time.Time) {
-	const slackYears, slackShare, hoursInAYear = 2, 0.25, 8766
-	birth, err := time.Parse(time.DateOnly, p.Fields[born])
-	if err != nil {
-		birth, err = time.Parse(time.DateOnly, p.Fields[born]+"-07-01")
-	}
-	given, ok := identity.YearsOf(p.Fields[age])
-	since := now.Sub(birth).Hours() / hoursInAYear
-	if ok && err == nil && math.Abs(math.Floor(since)-math.Floor(given)) > max(slackYears, slackShare*given) {
-		p.refuse("Its age, %s, does not fit a birth in %d. Mend one, or leave it empty.", p.Fields[age], birth.Year())
+	fitsOn := func(day time.Time) bool { return identity.FitsBirth(p.Fields[age], day, p.Fields[born]) }
+	came, _, _ := strings.Cut(p.Fields[arrived], "T")
+	if day, err := time.Parse(time.DateOnly, came); !fitsOn(now) && (err != nil || !fitsOn(day)) {
+		p.refuse("Its age, %s, does not fit a birth in %.4s. Mend one, or leave it empty.", p.Fields[age], p.Fields[born])
 	}
 }
