@@ -39,7 +39,8 @@ type abridger struct {
 	omittedAmended []event.ID // those that a correction or a split names, and that there was no room for
 	assumedLeft    bool       // see dropBeforeDischarge
 	cut            bool
-	cutTie         bool // a merge or a split is among what was cut
+	cutTie         bool           // a merge or a split is among what was cut
+	lastCutDose    event.Position // of those that could decide what is due
 
 	// Whose clocks were wrong can rest on any entry, so that is settled before entries are dropped.
 	clocks  record.ClockCheck
@@ -200,7 +201,14 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 			keep[i] = true
 		}
 	}
+	var doses []rankedDose
+	if weightOf(entries, wanted) > a.room {
+		doses = rankDoses(entries, a.amended, a.zone)
+	}
 	for rank := range rankCount {
+		if rank == rankOther {
+			a.takeDoses(entries, doses, func(i int) bool { return !wanted[i] || take(i) })
+		}
 		for i := range slices.Backward(entries) {
 			if wanted[i] && rankOf(&entries[i]) == rank && !take(i) && a.matters(&entries[i]) {
 				a.cut = true
@@ -219,6 +227,24 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 		}
 	}
 	return keep
+}
+
+func weightOf(entries []event.Entry, counted []bool) (weight int) {
+	for i := range entries {
+		if counted[i] {
+			weight += entries[i].Weight()
+		}
+	}
+	return weight
+}
+
+// takeDoses gives room to the doses that could decide what is due, and notes the last of those that get none.
+func (a *abridger) takeDoses(entries []event.Entry, doses []rankedDose, take func(int) bool) {
+	for _, d := range doses {
+		if at := entries[d.index].Position; d.decides() && !take(d.index) && a.lastCutDose.Before(at) {
+			a.lastCutDose = at
+		}
+	}
 }
 
 // The order in which records get room, when there is not enough for all that matter.

@@ -195,8 +195,8 @@ func doubtBefore(since int64, orders []Order) {
 	}
 }
 
-// lastLoss is the latest position that may hide a dose: that of a dose whose body is missing, or one that is written off
-// or on no reachable phone and that may be this chart's.
+// lastLoss is the latest position that may hide a dose: that of a dose whose body is missing or that a long chart had no
+// room for, or one that is written off or on no reachable phone and that may be this chart's.
 func (l *List) lastLoss() (last event.Position) {
 	site := l.chart.Site
 	var lost event.Spans
@@ -212,6 +212,9 @@ func (l *List) lastLoss() (last event.Position) {
 	}
 	if len(lost) > 0 {
 		last = lost[len(lost)-1].Last()
+	}
+	if site.Abridged != nil && last.Before(site.Abridged.LastCutDose()) {
+		last = site.Abridged.LastCutDose()
 	}
 	for _, r := range l.chart.History {
 		if r.Kind == record.KindDose && r.Missing && !r.Struck && last.Before(r.Position) {

@@ -70,6 +70,8 @@ type Abridgement interface {
 	WrongClocks(event.Entity) (wrong map[event.ID]bool, abridged bool)
 	// Cut reports whether records that the state rests on were left out.
 	Cut() bool
+	// LastCutDose is the position of the last dose that was left out and could decide what is due, or zero.
+	LastCutDose() event.Position
 }
 
 // AuthorOf names the phone that wrote an event, if the site knows it.
