@@ -138,6 +138,7 @@ func (im *importer) fillHoles(ctx context.Context, rows []*Patient, patience tim
 		var refusal error
 		err := im.backend.Do(ctx, func(s *server.Server) {
 			for _, p := range batch {
+				p.keepUndatedTriage(s.Has)
 				for _, w := range p.keyedWrites() {
 					if state, _, _ := s.WriteState(w.id); state == "" && s.Has(w.id) && refusal == nil {
 						_, refusal = s.Submit(w.key, w.Write)
@@ -190,6 +191,7 @@ func (im *importer) compare(ctx context.Context, batch []*Patient) error {
 		kin = cases.NewKin(view.Kin)
 		im.spellings = map[*Patient]int{}
 		for _, p := range batch {
+			p.keepUndatedTriage(s.Has)
 			im.spellings[p] = len(kin.Of(p.entity()))
 			if !view.Standing().Unsettled() {
 				continue

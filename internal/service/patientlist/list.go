@@ -60,6 +60,7 @@ type Patient struct {
 	pregnancyItem string   // the daily report's tick, if the row says that the patient is pregnant
 	twin          *Patient // the earlier row that it repeats
 	written       bool     // an earlier import stamped all that it may, though the history may lack the bodies
+	undatedTriage bool     // see keepUndatedTriage
 }
 
 func (p *Patient) refuse(format string, args ...any) {

@@ -27,6 +27,14 @@ func (p *Patient) keyedWrites() (keyed []keyedWrite) {
 	return keyed
 }
 
+// keepUndatedTriage has a row stand for the triage that release 0.8.0 or earlier wrote for it, if the history has or names that.
+// Only the same bytes can fill its gap.
+func (p *Patient) keepUndatedTriage(has func(event.ID) bool) {
+	p.undatedTriage = true
+	ids := p.ids()
+	p.undatedTriage = has(ids[len(ids)-1]) && len(ids) > 1
+}
+
 func (p *Patient) entity() event.Entity {
 	return event.Entity{Type: record.PatientType, Key: p.Wristband}
 }
@@ -38,7 +46,7 @@ func (p *Patient) ids() (ids []event.ID) {
 	return ids
 }
 
-// writes gives a row's registration, and then its triage if it has one. The same row always gives the same bytes.
+// writes gives a row's registration, and then its triage if it has one, each with the row's time. The same row always gives the same bytes.
 func (p *Patient) writes() []event.Write {
 	registration := map[string]any{"admit": true}
 	category := map[string]any{}
@@ -60,6 +68,9 @@ func (p *Patient) writes() []event.Write {
 	}
 	writes := []event.Write{p.write(record.KindRegister, registration)}
 	if len(category) > 0 {
+		if at, dated := registration["at"]; dated && !p.undatedTriage {
+			category["at"] = at
+		}
 		writes = append(writes, p.write(record.KindTriage, category))
 	}
 	return writes
