@@ -96,6 +96,12 @@ func TestTriageByTimeOfCare(t *testing.T) {
 			at := ago(s, time.Hour)
 			dated(s, 1, "red", at)
 			dated(s, 1, "green", at)
+		}, "green"},
+		"the same, by two clerks at once": {func(s *clinictest.Story) {
+			at := ago(s, time.Hour)
+			s.Offline(2)
+			dated(s, 1, "red", at)
+			dated(s, 2, "green", at)
 		}, "red?"},
 		"a time in the future outranks nothing": {func(s *clinictest.Story) {
 			dated(s, 1, "green", s.Now.UnixMilli()+yearMs)

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic/clinictest"
 	"lifeboat/internal/clinic/flowsheet"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/model/event"
 )
 
 // midMinute starts a story whose writes fall 37 s into their minutes. It also gives the minute of the first, as a form would.
@@ -84,22 +85,22 @@ func TestAFindingFollowsWhatItsAuthorSawInItsMinute(t *testing.T) {
 			s.Write(1, "P", "register", `{"admit":true,"ward":"A"}`)
 			order := s.Write(1, "P", "drug_order", `{"drug":"heparin","shape":"infusion","rate":"5 ml/h"}`)
 			s.Now = s.Now.Add(2 * time.Hour)
-			write := func(into time.Duration, category, ward string, pulse int, given bool) {
+			write := func(phone event.PhoneID, into time.Duration, category, ward string, pulse int, given bool) {
 				at := shown + (time.Hour + into).Milliseconds()
-				s.Write(1, "P", "triage", `{"category":%q,"at":%d}`, category, at)
-				s.Write(1, "P", "move", `{"ward":%q,"at":%d}`, ward, at)
-				s.Write(1, "P", "vitals", `{"pulse":%d,"at":%d}`, pulse, at)
-				s.Write(1, "P", "lab_result", `{"test":"lactate","value":%d,"at":%d}`, pulse, at)
-				s.Write(1, "P", "drug_dose", `{"order":%q,"given":%t,"at":%d}`, order, given, at)
+				s.Write(phone, "P", "triage", `{"category":%q,"at":%d}`, category, at)
+				s.Write(phone, "P", "move", `{"ward":%q,"at":%d}`, ward, at)
+				s.Write(phone, "P", "vitals", `{"pulse":%d,"at":%d}`, pulse, at)
+				s.Write(phone, "P", "lab_panel", `{"results":{"lactate":%d},"at":%d}`, pulse, at)
+				s.Write(phone, "P", "drug_dose", `{"order":%q,"given":%t,"at":%d}`, order, given, at)
 			}
-			write(c.first, "red", "C", 90, true)
-			write(c.second, "green", "B", 80, false)
+			write(1, c.first, "red", "C", 90, true)
+			write(2, c.second, "green", "B", 80, false)
 			p := patient(t, s, "P")
 			want := []any{"red", "C", []string{"pulse 90"}, "90", true}
 			if c.secondIsLatest {
 				want = []any{"green", "B", []string{"pulse 80"}, "80", false}
 			}
-			result := flowsheet.LatestResults(p.LastStay.Records).Last().Field("value")
+			result := flowsheet.LatestResults(p.LastStay.Records).Last().Field("results.lactate")
 			equal(t, "state", []any{p.Triage.Category, p.Place.Ward, readings(p), result, p.Orders[0].RunningSince != 0}, want)
 			equal(t, "alerts", alertKinds(p), []string(nil))
 		})

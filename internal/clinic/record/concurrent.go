@@ -97,6 +97,7 @@ func (r *Record) Held(earlier *Record) bool {
 		if link := r.Entry.After; link.Boot == earlier.ID.Boot && link.Counter >= earlier.ID.Counter {
 			return true
 		}
+	case r.bootsInDoubt(earlier):
 	case !overlap(earlier, r): // a phone's earlier boots are in no Seen set
 		return true
 	}

@@ -95,9 +95,13 @@ func (h History) inFoldOrder() History {
 		}
 		lanes[lane] = append(lanes[lane], r)
 	}
-	var all []History
+	var all []History // one for each phone, so that no other's records can come between its boots
 	for _, lane := range slices.SortedFunc(maps.Keys(lanes), event.ID.Compare) {
-		all = append(all, lanes[lane])
+		if last := len(all) - 1; last >= 0 && all[last][0].ID.Phone == lane.Phone {
+			all[last] = Weave(all[last], lanes[lane])
+		} else {
+			all = append(all, lanes[lane])
+		}
 	}
 	return WeaveAll(all).inCausalOrder()
 }

@@ -15,6 +15,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 	entries, err := s.Read(entity)
 	h := make(History, len(entries))
 	records := make([]Record, len(entries))
+	waiting := len(entries) > 0 && entries[len(entries)-1].Position.Seq == 0
 	for i := range entries {
 		records[i] = RecordOf(&entries[i])
 		records[i].Zone, records[i].relink = s.Zone, s.Relink
@@ -22,7 +23,7 @@ func (s Site) ReadChain(entity event.Entity) (History, error) {
 		if r := &records[i]; s.Unheard != nil && (r.ByOutsider() && !r.dated() || r.Entry.Seen.Outdistances(0)) {
 			r.unheard = s.Unheard(r.Place().Term)
 		}
-		if entries[i].Position.Seq == 0 && s.BootOrder != nil {
+		if waiting && s.BootOrder != nil {
 			records[i].boot = s.BootOrder(entries[i].ID.Boot)
 		}
 		h[i] = &records[i]
@@ -80,13 +81,16 @@ func Weave(a, b History) History {
 	return append(out, a...)
 }
 
-// ListedBefore orders as the site's history does, with unstamped writes last. Those of one boot go as it wrote them.
+// ListedBefore orders as the site's history does, with unstamped writes last. Those of one phone go as it wrote them.
 func (r *Record) ListedBefore(other *Record) bool {
 	stamped := r.Position.Seq != 0
 	otherStamped := other.Position.Seq != 0
 	switch {
 	case r.ID.OfBoot() == other.ID.OfBoot() && !r.ByOutsider():
 		return r.ID.Counter < other.ID.Counter
+	case r.acrossBoots(other):
+		before, _ := r.beforeOtherBoot(other)
+		return before
 	case stamped && otherStamped:
 		return r.listed().Compare(other.listed()) < 0
 	case !stamped && !otherStamped:
@@ -115,7 +119,12 @@ func (h History) AsListed() History {
 	if !slices.ContainsFunc(h, (*Record).waited) {
 		return h
 	}
-	return h.sortedBy((*Record).ListedBefore)
+	awaited, rest := h.awaitedBy()
+	listed := make(History, 0, len(h))
+	for _, r := range rest.sortedBy((*Record).ListedBefore) {
+		listed = append(append(listed, awaited[r]...), r)
+	}
+	return listed
 }
 
 func (h History) sortedBy(before func(a, b *Record) bool) History {

@@ -11,14 +11,16 @@ import (
 // to the minute, and within the minute a finding follows what its author had seen. A detail, such as an age or a blood group,
 // is true of no moment, so a change to it follows what its author had seen whatever its date.
 
-// DatedAs reports whether the time that a record gives can mean the moment of another's care.
+// DatedAs reports whether the time that a record gives can mean the moment of another's care. A whole minute
+// stands for any moment in it, unless its author gave the other's seconds, as a monitor does.
 func (r *Record) DatedAs(other *Record) bool {
 	at, stated := r.StatedTime()
 	if !stated {
 		return false
 	}
 	minute := time.Minute.Milliseconds()
-	covers := func(moment int64) bool { return moment == at || at%minute == 0 && at < moment && moment < at+minute }
+	toTheMinute := at%minute == 0 && (r.ID.Phone != other.ID.Phone || other.Untimed())
+	covers := func(moment int64) bool { return moment == at || toTheMinute && at < moment && moment < at+minute }
 	return covers(other.CareTime()) || covers(other.At())
 }
 

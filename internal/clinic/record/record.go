@@ -55,7 +55,7 @@ type Record struct {
 	copied      bool                       // its phone's other boots may have been on another device
 	unlinked    bool                       // an import has lost what its boot followed
 	unheard     []event.Unheard            // what its server had not heard of, if its own Seen cannot say
-	boot        int                        // the BootOrder of one that is not stamped
+	boot        int                        // its BootOrder, if its chain has any record that is not stamped
 	odd         oddFields
 	translation translation
 	index       *fieldIndex // while it is read Closely

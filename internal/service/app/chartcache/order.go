@@ -7,7 +7,8 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// asServed gives the entries that the server's last chart had the order that they had there. The others stay where they are.
+// asServed gives the entries that the server's last chart had the order that they had there. The others keep their order
+// among those: see withUnserved.
 // The event that links two boots is usually in some other chart, so a server can know an order that one chart does not show.
 func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Entry {
 	positions := c.Card(entity).Order
@@ -21,13 +22,41 @@ func (c *Cache) asServed(entity event.Entity, history []event.Entry) []event.Ent
 	served := slices.DeleteFunc(slices.Clone(history), func(e event.Entry) bool { return rank[e.Position] == 0 })
 	slices.SortFunc(served, func(a, b event.Entry) int { return cmp.Compare(rank[a.Position], rank[b.Position]) })
 	noteMoves(served, positions)
+	return withUnserved(served, history, rank)
+}
+
+// withUnserved adds the entries that a server's order does not name, such as the notes and vital signs that a summary leaves out.
+// Each stays after all that the history had before it, unless it must go sooner to stay before a later write of its own boot.
+func withUnserved(served, history []event.Entry, rank map[event.Position]int) []event.Entry {
+	slots := make([]int, len(history)) // the rank of the served entry that each comes just after
+	highest := 0
 	for i := range history {
-		if rank[history[i].Position] != 0 {
-			history[i] = served[0]
-			served = served[1:]
+		highest = max(highest, rank[history[i].Position])
+		slots[i] = highest
+	}
+	after := map[int][]event.Entry{}
+	nextOfBoot := map[event.ID]int{}
+	for i, e := range slices.Backward(history) {
+		next, has := nextOfBoot[e.ID.OfBoot()]
+		switch own := rank[e.Position]; {
+		case own != 0:
+			nextOfBoot[e.ID.OfBoot()] = min(own, cmp.Or(next, own))
+		case has:
+			slots[i] = min(slots[i], next-1)
+			fallthrough
+		default:
+			after[slots[i]] = append(after[slots[i]], e)
 		}
 	}
-	return history
+	all := history[:0]
+	for slot := 0; slot <= highest; slot++ {
+		for len(served) > 0 && rank[served[0].Position] == slot {
+			all, served = append(all, served[0]), served[1:]
+		}
+		slices.Reverse(after[slot])
+		all = append(all, after[slot]...)
+	}
+	return all
 }
 
 // noteMoves tells each late entry which position it goes ahead of, so that it can be woven with other chains. Those that
