@@ -82,11 +82,17 @@ func (p *Person) arrivesAgain(r *record.Record, rival Rival, discharges record.H
 	})
 }
 
+func wordsOf(name string) []string {
+	return strings.FieldsFunc(words.Fold(name), func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
+}
+
+// NameKey is the same for two names that have the same words, in any order.
+func NameKey(name string) string {
+	return strings.Join(slices.Sorted(slices.Values(joinParticles(wordsOf(name)))), " ")
+}
+
 // sameName allows for another order of the words, for words that may be joined, and for a name that is only part of the other.
 func sameName(a, b string) bool {
-	split := func(name string) []string {
-		return strings.FieldsFunc(words.Fold(name), func(r rune) bool { return strings.ContainsRune(" ,.-", r) })
-	}
 	within := func(part, whole []string) bool {
 		slices.Sort(whole)
 		return !slices.ContainsFunc(part, func(word string) bool {
@@ -95,7 +101,7 @@ func sameName(a, b string) bool {
 		})
 	}
 	either := func(a, b []string) bool { return within(a, b) || within(b, a) }
-	return either(split(a), split(b)) || either(joinParticles(split(a)), joinParticles(split(b)))
+	return either(wordsOf(a), wordsOf(b)) || either(joinParticles(wordsOf(a)), joinParticles(wordsOf(b)))
 }
 
 // startAlike allows for a word that is cut short, and for a date of birth that is only a year or a month.

@@ -28,7 +28,7 @@ func (a *api) importPatients(w http.ResponseWriter, r *http.Request) error {
 		return reply.With(http.StatusBadRequest, err)
 	}
 	dates := patientlist.DateOrder(r.URL.Query().Get("dates"))
-	result, err := patientlist.Import(r.Context(), a.host, patientlist.Request{
+	result, err := patientlist.Import(r.Context(), a.host, a.cases, patientlist.Request{
 		Text: text, Dates: dates, Answers: answers, DryRun: dryRun, Patience: a.waits.safe, By: by,
 	})
 	switch {

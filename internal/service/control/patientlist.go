@@ -15,7 +15,7 @@ func (c *Client) ImportPatients(ctx context.Context, request patientlist.Request
 
 func (h handlers) importPatients(ctx context.Context, request patientlist.Request) (result patientlist.Result, err error) {
 	err = retry(ctx, func() (err error) {
-		result, err = patientlist.Import(ctx, h.backend, request)
+		result, err = patientlist.Import(ctx, h.backend, h.patients, request)
 		return err
 	})
 	return result, err

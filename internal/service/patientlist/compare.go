@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
@@ -61,6 +63,8 @@ func (p *Patient) compareWith(c chart, ids []event.ID) {
 		p.State = Known
 		if differences := p.differences(c.Case); len(differences) > 0 {
 			p.refuseFor(differences)
+		} else if dropped := p.droppedAllergies(c.Case); len(dropped) > 0 {
+			p.refuse("This wristband's chart has an allergy from an earlier list that the row lacks: %s. If that is wrong, correct it in the app.", strings.Join(dropped, ", "))
 		}
 	}
 }
@@ -81,9 +85,9 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 			found = append(found, strings.ReplaceAll(meaning, "_", " ")+" "+value)
 		}
 	}
-	check(name, words.Fold(p.Fields[name]) == words.Fold(c.Name))
+	check(name, spelt(p.Fields[name], c.Name, fromList(c)))
 	check(sex, identity.SexOf(p.Fields[sex]) == identity.SexOf(c.Sex))
-	check(age, words.Fold(p.Fields[age]) == words.Fold(c.Age))
+	check(age, sameAge(p.Fields[age], c.Age))
 	check(born, p.Fields[born] == c.Born)
 	check(bloodGroup, blood.SameGroup(p.Fields[bloodGroup], c.BloodGroup))
 	var stay record.History
@@ -97,7 +101,8 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 		})
 	}
 	row, ward := p.registration(), p.Fields["ward"]
-	check("alias", words.Fold(p.Fields["alias"]) == words.Fold(c.Alias) || hasText(p.Fields["alias"], "alias"))
+	alias := p.Fields["alias"]
+	check("alias", spelt(alias, c.Alias, fromList(c)) || words.Fold(alias) != words.Fold(c.Alias) && hasText(alias, "alias"))
 	check("complaint", p.Fields["complaint"] == c.Complaint || hasText(p.Fields["complaint"], "complaint"))
 	check("ward", c.InWard(ward) || ever(func(r *record.Record) bool { return stays.SameWard(r.Field("ward"), ward) }))
 	check("bed", ever(func(r *record.Record) bool {
@@ -121,8 +126,7 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 		}
 	}
 	// "None" is often a column's default. It is news only if it mends a list, or gainsays the chart.
-	listed := ever(func(r *record.Record) bool { return r.Kind == record.KindRegister && r.ByOutsider() })
-	if len(drugs.Statements(row)) > 0 && len(p.allergies()) == 0 && (listed || len(c.Allergies) > 0) {
+	if len(drugs.Statements(row)) > 0 && len(p.allergies()) == 0 && (fromList(c) || len(c.Allergies) > 0) {
 		check(allergies, slices.ContainsFunc(c.Timeline, func(r *record.Record) bool { return drugs.NoKnownAllergies(record.History{r}) }))
 	}
 	for _, listed := range p.allergies() {
@@ -131,6 +135,40 @@ func (p *Patient) differences(c clinic.Case) (found []string) {
 		}
 	}
 	return found
+}
+
+// fromList reports whether a list, or another system, has registered the patient in this stay.
+func fromList(c clinic.Case) bool {
+	return len(c.Stays) > 0 && slices.ContainsFunc(c.Stays[len(c.Stays)-1].Records.Of(record.KindRegister), (*record.Record).ByOutsider)
+}
+
+// spelt reports whether a row's name is a chart's, whatever its case. A row may leave out the accents of what staff typed,
+// but one that takes them off an earlier list's is a mend.
+func spelt(row, chart string, listed bool) bool {
+	bare := words.Fold(row) == strings.ToLower(row)
+	return strings.EqualFold(norm.NFC.String(row), norm.NFC.String(chart)) || bare && !listed && words.Fold(row) == words.Fold(chart)
+}
+
+// sameAge reports whether two ages are one, however each is written.
+func sameAge(a, b string) bool {
+	x, readX := identity.YearsOf(a)
+	y, readY := identity.YearsOf(b)
+	return readX && readY && x == y || words.Fold(a) == words.Fold(b)
+}
+
+// droppedAllergies gives those that an earlier list put on a chart, and that a row leaves out. Any that staff added are newer than it.
+func (p *Patient) droppedAllergies(c clinic.Case) (dropped []string) {
+	for _, r := range record.History(c.Timeline).Of(record.KindRegister) {
+		if !p.hasAllergies || !r.ByOutsider() || r.Origin() != "" {
+			continue
+		}
+		for _, had := range drugs.Allergies(r) {
+			if !slices.ContainsFunc(p.allergies(), func(a drugs.Allergy) bool { return words.Fold(a.Substance) == words.Fold(had.Substance) }) {
+				dropped = append(dropped, had.Substance)
+			}
+		}
+	}
+	return dropped
 }
 
 // rowNumber matches what is kept of a column that only numbers the rows, and so changes when one is added.

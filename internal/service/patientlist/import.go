@@ -57,7 +57,7 @@ type Result struct {
 
 // Import registers the patients of a list who are new to the site. A record's id comes from its contents alone, so
 // a row is one event however often it is brought in, even by servers that know nothing of each other.
-func Import(ctx context.Context, backend cases.Backend, request Request) (result Result, err error) {
+func Import(ctx context.Context, backend cases.Backend, index *cases.Index, request Request) (result Result, err error) {
 	view, err := LookAfterRebuild(ctx, backend, min(request.Patience, longestRebuildWait))
 	if err != nil {
 		return result, err
@@ -69,7 +69,7 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 	if site.Closed {
 		return result, ErrClosed
 	}
-	result.List, err = Read(request.Text, request.Dates, request.Answers, site)
+	result.List, err = readRows(request.Text, request.Dates, request.Answers, site)
 	if err != nil {
 		return result, Unreadable{err}
 	}
@@ -80,6 +80,7 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 		result.Notes = append(result.Notes, "The server is still rebuilding, so some who seem new may be registered already.")
 	}
 	im := importer{backend: backend, by: request.By, dryRun: request.DryRun, strangeWards: map[string]bool{}, resent: map[*Patient]bool{}}
+	im.roll, im.interview = newRoll(result.List), result.interview
 	rows := result.inState(New)
 	if table, err := drugs.ParseTable(site.Drugs, site.Classes); err == nil { // otherwise no chart opens, which is reported below
 		result.Notes = append(result.Notes, notesOfAllergies(rows, table)...)
@@ -92,12 +93,20 @@ func Import(ctx context.Context, backend cases.Backend, request Request) (result
 			return result, err
 		}
 	}
+	if view.Standing().State != server.Rebuilding && len(rows) > 0 {
+		if err := im.roll.readBoard(ctx, index); err != nil {
+			return result, err
+		}
+	}
 	for batch := range slices.Chunk(rows, batchPatients) {
 		for len(batch) > 0 {
 			if batch, err = im.bringIn(ctx, batch); err != nil {
 				return result, err
 			}
 		}
+	}
+	if err := result.endInterview(); err != nil { // other rows have been written, and this answer's has been refused
+		result.Notes = append(result.Notes, err.Error()+".")
 	}
 	result.refuseTwinsOfRefused()
 	if len(im.strangeWards) > 0 {
@@ -121,10 +130,12 @@ func LookAfterRebuild(ctx context.Context, backend cases.Backend, patience time.
 }
 
 type importer struct {
-	backend cases.Backend
-	by      event.Hash
-	dryRun  bool
-	unsafe  event.Spans // the list's records that are not yet known to be safe
+	backend   cases.Backend
+	by        event.Hash
+	dryRun    bool
+	roll      roll
+	interview *sheet.Interview
+	unsafe    event.Spans // the list's records that are not yet known to be safe
 
 	spellings    map[*Patient]int  // how many of its wristband had a chart, when a row was compared
 	resent       map[*Patient]bool // the rows that have filled a hole
@@ -217,6 +228,15 @@ func (im *importer) compare(ctx context.Context, batch []*Patient) error {
 			}
 		}
 		p.compareWith(c, ids)
+		if p.State == New && len(c.Timeline) == 0 {
+			here, err := im.roll.lookalike(site, view.Charts, p)
+			if err = errors.Join(err, kin.Err); err != nil {
+				return err
+			}
+			if here != nil {
+				p.askWhether(im.interview, here)
+			}
+		}
 		if p.State == Known && im.resent[p] {
 			p.State = Imported
 		}

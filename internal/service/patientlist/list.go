@@ -34,6 +34,8 @@ type List struct {
 	// AmbiguousDates says that some rows are refused only because no DateOrder is known.
 	AmbiguousDates bool      `json:"ambiguous_dates"`
 	Patients       []Patient `json:"patients"`
+
+	interview *sheet.Interview
 }
 
 // A State is what becomes of a row.
@@ -60,6 +62,7 @@ type Patient struct {
 	pregnancyItem string   // the daily report's tick, if the row says that the patient is pregnant
 	twin          *Patient // the earlier row that it repeats
 	written       bool     // an earlier import stamped all that it may, though the history may lack the bodies
+	hasAllergies  bool     // the list has a column of them, though the row's cell may be empty
 	undatedTriage bool     // see keepUndatedTriage
 }
 
@@ -91,6 +94,22 @@ func lineError(line int, text string) error { return fmt.Errorf("line %d: %s", l
 
 // Read understands a list, with the answers that the operator has given so far. It fails only if none of it can be used.
 func Read(data []byte, order DateOrder, answers sheet.Answers, site Site) (List, error) {
+	list, err := readRows(data, order, answers, site)
+	if err == nil {
+		err = list.endInterview()
+	}
+	return list, err
+}
+
+// endInterview lists the questions, once all have been asked.
+func (l *List) endInterview() error {
+	l.Questions = l.interview.Questions()
+	l.Notes = append(l.Notes, l.interview.Notes()...)
+	return l.interview.Err()
+}
+
+// readRows is Read, for a caller who has more to ask.
+func readRows(data []byte, order DateOrder, answers sheet.Answers, site Site) (List, error) {
 	if !slices.Contains([]DateOrder{"", DayFirst, MonthFirst}, order) {
 		return List{}, fmt.Errorf("dates are %s or %s, not %q", DayFirst, MonthFirst, order)
 	}
@@ -112,7 +131,7 @@ func Read(data []byte, order DateOrder, answers sheet.Answers, site Site) (List,
 	}
 	shown := t.orderShown(site.Now)
 	reader := rowReader{table: t, order: cmp.Or(order, shown), site: site, sexes: countSexes(t.cellsOf(sex)), rivals: t.rivals()}
-	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes(), Patients: []Patient{}}
+	list := List{HeadingLine: t.heading.Line, Columns: t.columns, Notes: t.notes(), Patients: []Patient{}, interview: t.interview}
 	if order == "" && shown != "" {
 		list.Notes = append(list.Notes, fmt.Sprintf("Dates are read %s, as some of them can only be.", shown))
 	}
@@ -129,8 +148,6 @@ func Read(data []byte, order DateOrder, answers sheet.Answers, site Site) (List,
 		list.AmbiguousDates = list.AmbiguousDates || ambiguous
 	}
 	list.refuseRepeats()
-	list.Questions = t.interview.Questions()
-	list.Notes = append(list.Notes, t.interview.Notes()...)
 	return list, t.interview.Err()
 }
 

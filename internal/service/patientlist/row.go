@@ -45,7 +45,7 @@ type rowReader struct {
 
 // read also reports whether the row has a date that could be read in two ways.
 func (r rowReader) read(row sheet.Row) (p Patient, ambiguous bool) {
-	p = Patient{Line: row.Line, Fields: map[string]string{}, State: New}
+	p = Patient{Line: row.Line, Fields: map[string]string{}, State: New, hasAllergies: len(r.columnsOf(allergies)) > 0}
 	if r.foreign[row.Line] == 0 {
 		p.Wristband = cellText(row, r.columnsOf(wristband)[0])
 		p.cell = strings.TrimPrefix(row.Cell(r.columnsOf(wristband)[0]), "'")
