@@ -85,6 +85,7 @@ func newReportItemsCommand() *cobra.Command {
 // newTableCommand shows or replaces a setting that is a file of text.
 func newTableCommand(name, about, rows, otherwise string) *cobra.Command {
 	var dir string
+	var dropMaximums bool
 	cmd := &cobra.Command{
 		Use:   name + " --data DIR [FILE]",
 		Short: "Show or replace " + about,
@@ -98,9 +99,12 @@ func newTableCommand(name, about, rows, otherwise string) *cobra.Command {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				return confirmAct(cmd, c, c.SetTable(ctx, name, table), "The site now uses the %s in %s.", rows, args[0])
+				return confirmAct(cmd, c, c.SetTable(ctx, name, table, dropMaximums), "The site now uses the %s in %s.", rows, args[0])
 			})
 		},
+	}
+	if name == roster.SettingDrugs {
+		cmd.Flags().BoolVar(&dropMaximums, "drop-maximums", false, "take a table that lacks some of the site's maximum doses")
 	}
 	serverDataFlag(cmd, &dir)
 	stoppedKitFlag(cmd)

@@ -62,6 +62,9 @@ var builtInTable, lastTable atomic.Pointer[Table]
 // CheckSiteTable says what is wrong with a table of drugs that a site is about to set. It is stricter than ParseTable,
 // which must read a table that was set before the formulary had one of its names.
 func CheckSiteTable(drugs string) error {
+	if err := checkIsOfDrugs(drugs); err != nil {
+		return err
+	}
 	t, err := ParseTable(drugs, "")
 	if err != nil {
 		return err

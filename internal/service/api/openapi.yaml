@@ -597,6 +597,8 @@ paths:
       operationId: setDrugs
       summary: Replace that table
       x-role: operator
+      parameters:
+        - { name: drop_maximums, in: query, description: "Take a table that lacks some of the site's maximum doses, which otherwise gets 428.", schema: { type: boolean } }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/DrugTable" } } }

@@ -63,6 +63,28 @@ func (a *api) setSiteTable(t siteTable) reply.Handler {
 		if err != nil {
 			return reply.With(http.StatusBadRequest, err)
 		}
+		if err := a.checkMaximumsKept(r, t, table); err != nil {
+			return err
+		}
 		return a.act(w, r, func(s *server.Server) error { return s.Set(t.setting, table) })
 	}
+}
+
+// checkMaximumsKept refuses a table of drugs that drops maximum doses, unless ?drop_maximums is given.
+func (a *api) checkMaximumsKept(r *http.Request, t siteTable, table string) error {
+	if t != siteDrugs {
+		return nil
+	}
+	meant, err := flag(r, "drop_maximums")
+	if err != nil || meant {
+		return err
+	}
+	var present string
+	if err := a.do(r.Context(), func(s *server.Server) { present = s.Roster().Setting(t.setting) }); err != nil {
+		return err
+	}
+	if err := control.CheckMaximumsKept(present, table); err != nil {
+		return reply.With(http.StatusPreconditionRequired, err)
+	}
+	return nil
 }

@@ -75,3 +75,19 @@ func TestASetWithOneDrugUnderTwoNamesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileOfTheWrongKindIsRefusedByName(t *testing.T) {
+	for _, c := range []struct{ setting, file, want string }{
+		{roster.SettingDrugs, `{"id":"1","body":{"name": "Zawadi Mwangi"}}`, "an export"},
+		{roster.SettingDrugs, "Name\nZawadi Mwangi\nOmar Haddad\n", "a list of people"},
+		{roster.SettingDrugs, "A: 1-20\n", "a list of beds"},
+		{roster.SettingDrugs, "Zedorol Forte:\nKalmex Retard\n", "<nil>"},
+		{roster.SettingDrugs, "tranexamic acid\nKalmex Retard\n", "<nil>"},
+		{roster.SettingDrugClasses, "A: 1-20\nICU: 1, 2\n", "a list of beds"},
+		{roster.SettingBeds, "opioids: morphine, fentanyl\n", "a table of drugs"},
+	} {
+		if _, err := control.ReadTable(c.setting, []byte(c.file)); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%q as the %s gives %v", c.file, c.setting, err)
+		}
+	}
+}

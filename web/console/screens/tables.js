@@ -2,6 +2,10 @@
 import { fill, h } from "../../common/dom.js";
 import { call } from "../api.js";
 import { field, form } from "../ui.js";
+/** @import { Refusal } from "../api.js" */
+
+/** The status by which the server asks whether a table of drugs is meant to drop some. */
+const dropsMaximums = 428;
 
 /**
  * A table that is edited as text.
@@ -23,7 +27,11 @@ function tableCard(path, name, advice) {
   }
   async function save() {
     fill(verdict);
-    await call("POST", path, { table: text.value });
+    const body = { table: text.value };
+    await call("POST", path, body).catch((/** @type {Refusal} */ refusal) => {
+      if (refusal.status !== dropsMaximums || !confirm(`${refusal.message}. Save it all the same?`)) throw refusal;
+      return call("POST", `${path}?drop_maximums`, body);
+    });
     fill(verdict, `Saved. Each phone will use these ${name} once it has connected.`);
     await load();
   }
