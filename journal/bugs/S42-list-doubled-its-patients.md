@@ -1,0 +1,13 @@
+# A list without its leading zeros doubled every patient
+
+**Found by** an independent tester (a model), on 0.8.0. **Fixed.**
+
+**How it showed.** A spreadsheet turned 001001 into 1001, and each row got a second chart. So did a row whose wristband had been mended.
+
+**Cause.** A row was compared only with the chart of its own wristband.
+
+**Fix.** `patientlist/lookalikes.go` asks about a new wristband that differs from a chart's only by zeros, unless the names are unlike. It also asks if a patient in care has a like name and the same bed, date of birth, or ward and age. Two wristbands that are both in the list are two patients.
+
+**Test.** `TestAListAsksAboutARowThatMayBeAPatientWhoIsHere`.
+
+**Cost.** An import reads the board once. It does not ask about a mended wristband whose row has no name, or whose patient has left.
