@@ -61,12 +61,15 @@ func TestATickThatIsPutBackUnderItsDayCountsOnThatDay(t *testing.T) {
 	equal(t, "ticks", days, map[string]int64{"9": at, "13": at, "2": at})
 }
 
-func TestAPaperArrivalWithAnotherGroupIsRaised(t *testing.T) {
-	s, shown := midMinute()
-	s.Write(1, "P", "register", `{"ward":"A","blood_group":"A+"}`)
-	s.Write(2, "P", "register", `{"ward":"A","blood_group":"O+","at":%d}`, shown-time.Hour.Milliseconds())
-	p := patient(t, s, "P")
-	equal(t, "group", []any{p.BloodGroup, alertKinds(p)}, []any{"", []string{"group"}})
+func TestAnotherGroupFromPaperThatMendsNothingIsRaised(t *testing.T) {
+	for phone, ward := range map[event.PhoneID]string{2: "A", 3: ""} {
+		s, shown := midMinute()
+		s.Offline(3)
+		s.Write(1, "P", "register", `{"ward":"A","blood_group":"A+"}`)
+		s.Write(phone, "P", "register", `{"ward":%q,"blood_group":"O+","at":%d}`, ward, shown-time.Hour.Milliseconds())
+		p := patient(t, s, "P")
+		equal(t, "group", []any{p.BloodGroup, alertKinds(p)}, []any{"", []string{"group"}})
+	}
 }
 
 func TestAFindingFollowsWhatItsAuthorSawInItsMinute(t *testing.T) {

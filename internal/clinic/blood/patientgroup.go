@@ -34,14 +34,14 @@ func currentGroups(k record.Knowledge, groupings record.History) record.History 
 	})
 }
 
-// newGroupsFromPaper gives the backdated arrivals with a group that nobody has yet given, or written knowing. A change that is
+// newGroupsFromPaper gives the backdated registrations with a group that nobody has yet given, or written knowing. A change that is
 // dated later was not about those, as it may have been about a paper that repeats an earlier record.
 func newGroupsFromPaper(k record.Knowledge, groupings record.History) (found record.History) {
 	groupings = record.Tail(groupings, record.LeastReach)
 	for i, r := range groupings {
 		repeats := func(earlier *record.Record) bool { return SameGroup(writtenGroup(earlier), writtenGroup(r)) }
 		changes := func(later *record.Record) bool { return !later.Admits() && k.Saw(later, r) }
-		if r.TellsOfArrival() && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
+		if (r.Admits() || r.Origin() == "") && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
 			found = append(found, r)
 		}
 	}

@@ -29,12 +29,12 @@ func (k Knowledge) FollowsInMinute(r, other *Record) bool {
 	return r.DatedAs(other) && k.WroteAfter(r, other)
 }
 
-// TellsOfArrival reports whether a registration says who came and where to, and so is true of a moment.
-func (r *Record) TellsOfArrival() bool { return r.Admits() || r.Field("ward") != "" }
+// tellsOfArrival reports whether a registration says who came and where to, and so is true of a moment.
+func (r *Record) tellsOfArrival() bool { return r.Admits() || r.Field("ward") != "" }
 
 // mends reports whether the record changes the details of a patient or a unit. A copy from another site does not.
 func (r *Record) mends() bool {
-	return (r.Kind == KindRegister && !r.TellsOfArrival() || r.Kind == KindBloodReceive || r.IsItem()) && r.Origin() == ""
+	return (r.Kind == KindRegister && !r.tellsOfArrival() || r.Kind == KindBloodReceive || r.IsItem()) && r.Origin() == ""
 }
 
 // AsMended moves each backdated change of details after the last record that its author had seen.
