@@ -12,16 +12,23 @@ import (
 // is true of no moment, so a change to it follows what its author had seen whatever its date.
 
 // DatedAs reports whether the time that a record gives can mean the moment of another's care. A whole minute
-// stands for any moment in it, unless its author gave the other's seconds, as a monitor does.
+// stands for any moment in it, unless its author gave the other's seconds, as a monitor does. A copy from another
+// site was written with only that site's records in view.
 func (r *Record) DatedAs(other *Record) bool {
 	at, stated := r.StatedTime()
 	if !stated {
 		return false
 	}
 	minute := time.Minute.Milliseconds()
-	toTheMinute := at%minute == 0 && (r.ID.Phone != other.ID.Phone || other.Untimed())
-	covers := func(moment int64) bool { return moment == at || toTheMinute && at < moment && moment < at+minute }
-	return covers(other.CareTime()) || covers(other.At())
+	inMinute := func(moment int64) bool { return at%minute == 0 && at < moment && moment < at+minute }
+	same := other.CareTime() == at || other.At() == at
+	switch {
+	case !same && !inMinute(other.CareTime()) && !inMinute(other.At()):
+		return false
+	case r.Origin() != "":
+		return other.Origin() != ""
+	}
+	return same || r.ID.Phone != other.ID.Phone || other.Untimed()
 }
 
 // FollowsInMinute reports whether a record is dated as another is, and was written with that one in view.
