@@ -95,7 +95,7 @@ func lineError(line int, text string) error { return fmt.Errorf("line %d: %s", l
 // Read understands a list, with the answers that the operator has given so far. It fails only if none of it can be used.
 func Read(data []byte, order DateOrder, answers sheet.Answers, site Site) (List, error) {
 	list, err := readRows(data, order, answers, site)
-	if err == nil {
+	if list.interview != nil {
 		err = list.endInterview()
 	}
 	return list, err
