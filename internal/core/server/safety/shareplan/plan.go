@@ -38,7 +38,8 @@ type Site struct {
 	Phones int // on the roster, and not long gone
 	// Unheard is how many of them have not reported to this server, and may yet come with their shares.
 	Unheard int
-	// Lapsed is how many of those had stopped counting before this server started. No share is cut short for their sake.
+	// Lapsed is how many of those have been silent for too long to count, and are awaited only while the roll call is new.
+	// No share is cut short for their sake.
 	Lapsed int
 	// Replacing is how many may have taken the place of others that have left with no word, and still count. The site
 	// cannot plan on the room of both.
