@@ -12,7 +12,7 @@ var mutants = []struct {
 	edits  []edit
 }{
 	{"1 a restart resumes its term", check.ErrReordered, []edit{
-		{"core/server/stamping/terms/terms.go", "func (t *Terms) Begin(logEnd *roster.Logged) bool {", `func (t *Terms) Begin(logEnd *roster.Logged) bool {
+		{"core/server/stamping/terms/terms.go", "func (t *Terms) Begin(logEnd *roster.Logged, held event.Spans) bool {", `func (t *Terms) Begin(logEnd *roster.Logged, held event.Spans) bool {
 			if key, _ := t.roster.ServerOf(t.roster.Highest()); t.last == 0 && key == t.cfg.Identity.Cert.Key {
 				t.last = t.roster.Highest()
 				t.open = t.last
