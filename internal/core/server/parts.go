@@ -145,6 +145,7 @@ type upkeepParts struct {
 	roomTight bool // pictures have lacked room since those of patients in care were last sought
 
 	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
+	piles       clients.Notes[*session, mirroredPile]
 }
 
 // readParts answer those who read charts.
@@ -195,6 +196,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
+	r.review.Gathering = func() bool { return s.gathering() || s.LastCheckDue() }
 	r.voucher = review.NewVoucher(s.history)
 	r.writers = review.NewWriters(s.history)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)

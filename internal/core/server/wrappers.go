@@ -15,6 +15,9 @@ func (s *Server) tendQueue() {
 	if due {
 		s.rebuild.reviewDue = s.now.Mono + every
 		q.Rejudge(mostRejudged)
+		if q.MakeRoom() {
+			s.openTerm() // a phone offers a write that went to review only once in a term
+		}
 		s.findTwins()
 		_ = s.admitInPlace(q.BorneOut()) // the term is open, so it cannot fail
 	}
