@@ -8,6 +8,6 @@
 
 **Fix.** `record/boots.go` orders two boots by their link, by what each author had seen, by the phone's own outbox, and only then by the clock. If only a doubtful clock could tell, neither replaces the other, so a triage is disputed and the more urgent shows. Each phone's boots are woven before other phones' records are. In `chartcache`, an entry that the order leaves out stays after all that was before it, and before its boot's later writes.
 
-**Test.** `TestAPhonesWritesKeepTheirOrderAcrossBootsStampedOrNot` and `TestASummarysOrderKeepsEachPhonesOwn`. The tester's two scripts depend on timing, and passed on the one run that we made before the fix, so these tests are the evidence.
+**Test.** `TestAPhonesWritesKeepTheirOrderAcrossBootsStampedOrNot` and `TestASummarysOrderKeepsEachPhonesOwn`. The tester's two scripts depend on timing: each failed one run of two before the fix, and passed two of two after it.
 
 **Cost.** Until a server's order comes, two boots with no link on the chart can still be misordered by a clock that was wrong and that nothing marks as doubtful.

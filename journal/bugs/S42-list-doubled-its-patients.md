@@ -10,4 +10,4 @@
 
 **Test.** `TestAListAsksAboutARowThatMayBeAPatientWhoIsHere`.
 
-**Cost.** An import reads the board once. It does not ask about a mended wristband whose row has no name, or whose patient has left.
+**Cost.** An import reads the board once, and looks up each new wristband's other spellings. On a busy machine, three lists of 4,000 rows took 3.5, 5.6 and 6.1 s, against 2.4, 3.4 and 3.7 s. It does not ask about a mended wristband whose row has no name, or whose patient has left.
