@@ -24,6 +24,7 @@ type importOptions struct {
 	wait         time.Duration
 	samePatients bool
 	asNew        bool
+	partial      bool
 	dryRun       bool
 	dates        string
 	answers      []string
@@ -64,6 +65,7 @@ func newImportCommand() *cobra.Command {
 	flags.DurationVar(&o.wait, "wait", 30*time.Second, "give up if no more events become safe for this long")
 	flags.BoolVar(&o.samePatients, "same-patients", false, "a wristband that both sites use is the same person's, and a label the same bag's, as when staff began here before the import")
 	flags.BoolVar(&o.asNew, "as-new", false, "take this site's own records of lost pages, at new positions; the gap stays")
+	flags.BoolVar(&o.partial, "partial", false, "take an export that was cut short; the site then says that it lacks the rest")
 	return cmd
 }
 
@@ -75,9 +77,16 @@ func isExport(name string, file *bufio.Reader) bool {
 }
 
 func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
-	survey, err := surveyFile(file)
+	survey, lines, err := surveyFile(file, o.partial)
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %s: %w", file.Name(), err)
+	}
+	switch survey.End {
+	case rescue.EndUnmarked:
+		tell(cmd, "The end of this file could not be checked, since releases up to 0.8.0 marked none. If its export or its copying was "+
+			"cut short, the site cannot tell: compare its %d events with the number at the site that made it.", survey.Events)
+	case rescue.EndCut:
+		tell(cmd, "This file is only part of an export. The site says that it lacks records until a whole export is imported.")
 	}
 	if o.dryRun {
 		return confirm(cmd, nil, "Nothing was written. The file has %d events, and every line can be read.", survey.Events)
@@ -89,7 +98,7 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 		}
 		survey.SamePatients = o.samePatients
 		survey.AsNew = o.asNew
-		events, err := c.Import(ctx, survey, &importProgress{Reader: file, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
+		events, err := c.Import(ctx, survey, &importProgress{Reader: lines, cmd: cmd, total: survey.Events, told: time.Now()}, o.wait)
 		if held := survey.Events - events; err == nil && held > 0 {
 			tell(cmd, "%d events are held for review, unless they were decided before; three phones keep each until it is decided; see `lifeboat review`", held)
 		}
@@ -97,20 +106,26 @@ func importEvents(cmd *cobra.Command, file *os.File, o importOptions) error {
 	})
 }
 
-// surveyFile checks every line of an export, and rewinds it.
-func surveyFile(file io.ReadSeeker) (rescue.Survey, error) {
+// surveyFile checks every line of an export, and gives them to be read again.
+func surveyFile(file io.ReadSeeker, partial bool) (_ rescue.Survey, lines io.Reader, _ error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return rescue.Survey{}, fmt.Errorf("it must be a file, since it is read twice: %w", err)
+		return rescue.Survey{}, nil, fmt.Errorf("it must be a file, since it is read twice: %w", err)
 	}
-	survey, err := rescue.SurveyOf(file)
-	if err != nil {
-		return survey, err
+	survey, size, err := rescue.SurveyOfFile(file)
+	survey.Partial = partial
+	switch {
+	case err != nil:
+	case survey.Events == 0:
+		err = errors.New("it has no events")
+	case survey.End == rescue.EndCut && !partial:
+		err = rescue.ErrCut
+		if end, _ := file.Seek(0, io.SeekEnd); end > size {
+			err = fmt.Errorf("line %d is unfinished, so %w", survey.Events+1, err)
+		}
+	default:
+		_, err = file.Seek(0, io.SeekStart)
 	}
-	if survey.Events == 0 {
-		return survey, errors.New("it has no events")
-	}
-	_, err = file.Seek(0, io.SeekStart)
-	return survey, err
+	return survey, io.LimitReader(file, size), err
 }
 
 // importProgress says now and then how far the server has read.

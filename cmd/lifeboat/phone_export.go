@@ -33,7 +33,7 @@ func newPhoneExportCommand() *cobra.Command {
 				return err
 			}
 			tellRescue(cmd, history.Report)
-			if len(history.Missing)+len(history.Locked)+len(history.Unreviewed)+len(history.Unsent) > 0 && !partial {
+			if history.HasGaps() && !partial {
 				return errors.New("the history has gaps; add more phones, or give --partial to take what there is")
 			}
 			return history.WriteLines(cmd.OutOrStdout())
@@ -65,6 +65,12 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	for _, ids := range report.Unsent {
 		tell(cmd, "missing: writes %s to %d, which later records show to have been made; name the phone that wrote them", ids.At(ids.From), ids.To)
 	}
+	for _, ids := range report.Unreadable {
+		tell(cmd, "missing: writes %s to %d, which a phone could not read from its disk; try again, or name more phones, which may have copies", ids.At(ids.From), ids.To)
+	}
+	for _, name := range report.Unnamed {
+		tell(cmd, "missing: any unsent writes of %s that were in the damaged part of its disk; try again, or give another copy of its folder", name)
+	}
 	if report.Encrypted > 0 {
 		tell(cmd, "the copies on holders' phones are encrypted: name three of the site's phones, or give --kit")
 	}
@@ -82,6 +88,9 @@ func tellRescue(cmd *cobra.Command, report rescue.Report) {
 	}
 	for _, path := range report.Empty {
 		tell(cmd, "passed over: %s, which has no phone in it; it may have been retired, and erased itself", path)
+	}
+	for _, path := range report.Foreign {
+		tell(cmd, "passed over: %s, where that device keeps another site", path)
 	}
 	if len(report.Unread) > 0 {
 		tell(cmd, "these phones were not given, and may hold more: %s", strings.Join(report.Unread, ", "))

@@ -28,11 +28,14 @@ func newPhoneHandoverCommand() *cobra.Command {
 			if err := checkReplaceable(out); err != nil {
 				return err
 			}
-			file, err := handoverOf(dir)
-			if err != nil {
-				return err
+			files, lacks := handoversOf(dir)
+			if len(files) == 0 {
+				return lacks
 			}
-			err = durable.WriteFile(out, file)
+			err := durable.WriteFile(out, handover.Join(files))
+			if err == nil && lacks != nil {
+				return fmt.Errorf("%s was saved, but has only part of what the phone holds; send it, and keep the phone: %w", out, lacks)
+			}
 			return confirm(cmd, err, "Saved %s. Only this site's servers can read it.", out)
 		},
 	}
@@ -56,20 +59,50 @@ func checkReplaceable(path string) error {
 	return fmt.Errorf("%s exists and is not a handover file; nothing was overwritten", path)
 }
 
-func handoverOf(dir string) ([]byte, error) {
-	if !folder.IsPhone(dir) {
+// handoversOf gives a file for each of a device's enrolments, and an error for all that those lack.
+func handoversOf(dir string) (files [][]byte, lacks error) {
+	enrolments, err := folder.Enrolments(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(enrolments) == 0 {
 		return nil, fmt.Errorf("%s is not a phone's folder", dir)
 	}
+	for _, enrolment := range enrolments {
+		file, err := handoverOf(enrolment)
+		if file != nil {
+			files = append(files, file)
+		}
+		if err != nil {
+			lacks = errors.Join(lacks, fmt.Errorf("%s: %w", enrolment, err))
+		}
+	}
+	if len(files) == 0 && lacks == nil {
+		return nil, phone.ErrNotEnrolled
+	}
+	return files, lacks
+}
+
+// handoverOf gives nothing for a store that has never joined a site, and both a file and an error for one that it read in part.
+func handoverOf(dir string) ([]byte, error) {
 	st, err := folder.ReadStore(dir, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer st.Close()
 	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
-	if err != nil {
+	if errors.Is(err, phone.ErrNotEnrolled) && !phone.LostIdentity(st) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	var file bytes.Buffer
-	err = handover.Write(&file, p, clock.System()())
+	end, err := handover.Write(&file, p, clock.System()())
+	if err != nil {
+		return nil, err
+	}
+	if end.Unreadable > 0 {
+		err = fmt.Errorf("%d parts could not be read from its disk", end.Unreadable)
+	}
 	return file.Bytes(), err
 }

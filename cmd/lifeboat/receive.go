@@ -37,12 +37,12 @@ func newReceiveCommand() *cobra.Command {
 			if info, err := file.Stat(); err == nil && info.IsDir() {
 				return fmt.Errorf("%s is a folder; make a file of a phone's with `lifeboat phone handover`", args[0])
 			}
-			key, err := fileKey(file, kitPath)
+			keys, err := fileKeys(file, kitPath)
 			if err != nil {
 				return err
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				received, err := c.Receive(ctx, file, key)
+				received, err := c.Receive(ctx, file, keys)
 				if err == nil && asJSON {
 					return printJSON(cmd.OutOrStdout(), received)
 				}
@@ -56,8 +56,8 @@ func newReceiveCommand() *cobra.Command {
 	return cmd
 }
 
-// fileKey is the key of a file that may need the kit. The kit's secret stays in this process.
-func fileKey(file io.ReaderAt, kitPath string) ([]byte, error) {
+// fileKeys gives the key of each enrolment in a file, or zeros where that needs no kit. The kit's secret stays in this process.
+func fileKeys(file io.ReaderAt, kitPath string) (keys []byte, _ error) {
 	if kitPath == "" || pieces.Is(bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))) {
 		return nil, nil
 	}
@@ -65,13 +65,31 @@ func fileKey(file io.ReaderAt, kitPath string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	lock, err := handover.ReadLock(io.NewSectionReader(file, 0, math.MaxInt64), k.Site())
+	var failure error
+	fits := false
+	for part, err := range handover.Split(io.NewSectionReader(file, 0, math.MaxInt64)) {
+		var key handover.FileKey
+		if err == nil {
+			key, err = fileKey(part, k)
+		}
+		if keys, fits = append(keys, key[:]...), fits || err == nil; failure == nil || errors.Is(failure, handover.ErrOtherSite) {
+			failure = err
+		}
+	}
+	if fits { // the server says what becomes of the others
+		return keys, nil
+	}
+	return nil, failure
+}
+
+func fileKey(file io.Reader, k *kit.Kit) (handover.FileKey, error) {
+	lock, err := handover.ReadLock(file, k.Site())
 	if err != nil || !lock.Private() {
-		return nil, err
+		return handover.FileKey{}, err
 	}
 	key, err := lock.Unlock(nil, k.Root())
 	if errors.Is(err, handover.ErrNeedsKit) {
 		err = errors.New("that kit does not open the file: give the kit that the phone last knew of, which may be an older one; if this is it, the file is damaged")
 	}
-	return key[:], err
+	return key, err
 }

@@ -10,6 +10,7 @@ func (s *Server) ExportSnapshot() *Snapshot {
 	snapshot.AwaitPictures()
 	keptOut := s.rebuild.review.KeptOut()
 	snapshot.Omitted = s.history.Omitted(keptOut)
+	snapshot.Omitted.Unnamed = s.cfg.Stopped && len(s.Damage()) > 0
 	if len(s.rebuild.review.Waiting()) > 0 {
 		snapshot.AddException("whatever awaits review, which is in no export until it is accepted")
 	}

@@ -54,6 +54,7 @@ type imports struct {
 	keptOut         KeptOut
 	toldBy          map[event.PhoneID]Import // of each of its phones
 	ended           []Import                 // the latest such record of each former site
+	begun           []Import                 // those that keep their positions, and that no such record has followed
 }
 
 func (all *imports) add(record Import) {
@@ -65,6 +66,9 @@ func (all *imports) add(record Import) {
 	if record.Ended {
 		all.ended = slices.DeleteFunc(all.ended, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
 		all.ended = append(all.ended, record)
+		all.begun = slices.DeleteFunc(all.begun, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
+	} else if len(record.InPlace) > 0 && len(record.Extent) > 0 {
+		all.begun = append(all.begun, record)
 	}
 }
 
@@ -109,8 +113,14 @@ func (record Import) sharesTermWith(former event.Spans) bool {
 }
 
 // AfterFormerGaps has, for each former site that was imported with gaps, the position here that follows the last of them.
-// A dose could be missing just before it, so an order with no later dose is not known to be due.
+// A dose could be missing just before it, so an order with no later dose is not known to be due. An import that has not come
+// to its end may lack anything up to that.
 func (r *Roster) AfterFormerGaps() (positions event.Spans) {
+	for _, record := range r.imports.begun {
+		last := record.Extent[len(record.Extent)-1].Last()
+		last.Seq = event.MaxSeq
+		positions = positions.Union(event.Spans{last.Span()})
+	}
 	for _, record := range r.allImports().ended {
 		if record.LastGap.Seq != 0 {
 			positions = positions.Union(event.Spans{record.LastGap.Span()})

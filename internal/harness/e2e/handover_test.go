@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,44 @@ func (s *server) receive(file string) (r received) {
 	s.t.Helper()
 	check(s.t, json.Unmarshal([]byte(run(s.t, "receive", "--data", s.dir, "--json", file)), &r))
 	return r
+}
+
+func TestALaptopsFileHasEveryEnrolmentAndEachSiteTakesItsOwn(t *testing.T) {
+	t.Parallel()
+	laptop := filepath.Join(t.TempDir(), "laptop")
+	folders := []string{laptop, filepath.Join(laptop, "sites", "lifeboat-site-2"), filepath.Join(laptop, "sites", "lifeboat-site-3")}
+	var servers []*server
+	for _, names := range [][]string{{"trial"}, {"laptop", "laptop-again"}} {
+		site, first := newSite(t)
+		phones := site.enrol(first, append(names, "amal", "bea", "chen")...)
+		write("safe", 1, phones...)
+		first.stop()
+		for _, p := range phones {
+			p.stop()
+		}
+		for _, name := range names { // one at a time, so that none carries another's writes
+			p := site.runPhone(name)
+			write("local", 2, p)
+			p.stop()
+			check(t, os.CopyFS(folders[0], os.DirFS(site.path(name))))
+			folders = folders[1:]
+		}
+		for _, name := range []string{"amal", "bea", "chen"} {
+			site.runPhone(name)
+		}
+		again := site.serve("first", first.address())
+		again.await("caught-up", len(phones))
+		servers = append(servers, again)
+	}
+	file := filepath.Join(t.TempDir(), "laptop.handover")
+	run(t, "phone", "handover", "--data", laptop, "--out", file)
+	for i, want := range []int{2, 4} {
+		if brought := servers[i].receive(file); brought.Writes.New != want {
+			t.Errorf("site %d was brought %+v", i, brought)
+		}
+	}
+	flipBits(t, filepath.Join(laptop, "sites", "lifeboat-site-3"), ".v1")
+	damaged(t, laptop, "lifeboat-site-3")
 }
 
 func TestAFileBringsAnOutboxOnceAndNeverMakesTheSiteWhole(t *testing.T) {

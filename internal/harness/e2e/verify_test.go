@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -32,6 +33,23 @@ func awaitSound(t *testing.T, dir string) {
 		_, _, err := try("verify", "--data", dir)
 		return err == nil
 	})
+}
+
+func TestVerifyFailsOnACopyThatStoppedAtAnyFileOfTheStore(t *testing.T) {
+	t.Parallel()
+	releases, err := filepath.Glob(filepath.Join("testdata", "*", "server"))
+	check(t, err)
+	for _, server := range releases {
+		dir := filepath.Join(t.TempDir(), "backup")
+		check(t, os.CopyFS(dir, os.DirFS(server)))
+		run(t, "verify", "--data", dir)
+		files, err := filepath.Glob(filepath.Join(dir, "store", "*"))
+		check(t, err)
+		for _, file := range slices.Backward(files) {
+			check(t, os.Remove(file))
+			damaged(t, dir, "as in a copy that was stopped")
+		}
+	}
 }
 
 func TestVerifyNamesDamageAndARestartRepairsIt(t *testing.T) {

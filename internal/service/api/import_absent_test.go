@@ -49,7 +49,7 @@ func (s *site) loseFirstPage(page uint32) (export string) {
 
 func (s *site) importOwn(export string, asNew bool) error {
 	survey := must(rescue.SurveyOf(strings.NewReader(export)))
-	survey.AsNew = asNew
+	survey.AsNew, survey.Partial = asNew, true // some tests leave lines out
 	_, err := rescue.Import(s.t.Context(), s.api.host, survey, strings.NewReader(export), time.Minute)
 	return err
 }

@@ -14,7 +14,7 @@ func (a *App) handoverFile(struct{}) (file []byte, err error) {
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
 		held := p.Status().Bytes
 		out.Grow(int(held + held/16)) // doubling would take twice the memory, which a browser never gets back
-		err = handover.Write(&out, p, now)
+		_, err = handover.Write(&out, p, now)
 	})
 	return out.Bytes(), err
 }

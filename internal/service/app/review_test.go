@@ -122,7 +122,7 @@ func TestRescueAndHandoverFilesHaveAHeldWrite(t *testing.T) {
 		var file bytes.Buffer
 		c.amal.host.Do(func(p *phone.Phone, now clock.Now) {
 			b = bundle.Of(p)
-			must(0, handover.Write(&file, p, now))
+			must(handover.Write(&file, p, now))
 		})
 		var handed []event.Event
 		opened := must(handover.Open(&file, b.Site, func(l handover.Lock) (handover.FileKey, error) {

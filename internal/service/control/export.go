@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/export"
 )
@@ -104,8 +105,12 @@ func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Sn
 	w.Header().Set(standingHeader, url.PathEscape(Describe(standing)))
 	w.WriteHeader(http.StatusOK)
 	own, former := snapshot.Gaps()
+	gaps := export.GapsOf(own, former, snapshot.Omitted)
+	if extent := snapshot.Extent(); snapshot.Omitted.Unnamed && len(extent) > 0 {
+		gaps.Unnamed = []event.Position{export.RestAfter(extent[len(extent)-1].Term)}
+	}
 	return format.Write(w, snapshot, export.Standing{
-		Gaps:  export.GapsOf(own, former, snapshot.Omitted),
+		Gaps:  gaps,
 		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
 		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(), At: snapshot.Taken.UnixMilli(),
 	})

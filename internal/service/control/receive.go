@@ -2,6 +2,8 @@ package control
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -10,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -19,6 +22,7 @@ import (
 	"lifeboat/internal/service/audit"
 	"lifeboat/internal/service/handover"
 	"lifeboat/internal/service/pieces"
+	"lifeboat/internal/storage/kit"
 )
 
 const (
@@ -29,10 +33,11 @@ const (
 	fetchPatience = 20 * time.Second
 )
 
-// Receive has the server take in a phone's handover file. The file's own key is given only if it took the kit to find.
-func (c *Client) Receive(ctx context.Context, file io.Reader, key []byte) (Received, error) {
+// Receive has the server take in a phone's handover file. The keys of its enrolments are given end to end, with zeros
+// for any that did not take the kit to find.
+func (c *Client) Receive(ctx context.Context, file io.Reader, keys []byte) (Received, error) {
 	var received Received
-	response, err := c.send(ctx, receivePath+"?key="+hex.EncodeToString(key), file)
+	response, err := c.send(ctx, receivePath+"?key="+hex.EncodeToString(keys), file)
 	if err != nil {
 		return received, err
 	}
@@ -42,8 +47,8 @@ func (c *Client) Receive(ctx context.Context, file io.Reader, key []byte) (Recei
 }
 
 func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
-	key, _ := hex.DecodeString(r.URL.Query().Get("key")) // a wrong one opens nothing
-	received, err := Receive(r.Context(), h.dir, h.backend, r.Body, key)
+	keys, _ := hex.DecodeString(r.URL.Query().Get("key")) // a wrong one opens nothing
+	received, err := Receive(r.Context(), h.dir, h.backend, r.Body, keys)
 	if err == nil {
 		err = json.NewEncoder(w).Encode(received)
 	}
@@ -52,9 +57,8 @@ func (h handlers) receive(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Receive is Client.Receive for a server in this process. The file is read twice, so that nothing is taken from one
-// that is damaged. In between it lies in the server's folder, still encrypted.
-func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, key []byte) (Received, error) {
+// Receive is Client.Receive for a server in this process.
+func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, keys []byte) (Received, error) {
 	file = io.LimitReader(file, largestHandover)
 	defer io.Copy(io.Discard, file) //nolint:errcheck // a caller that is still sending would see a broken connection, and not the refusal
 	id, err := identityOf(ctx, dir, backend)
@@ -65,10 +69,38 @@ func Receive(ctx context.Context, dir string, backend Backend, file io.Reader, k
 	if file = buffered; pieces.Is(buffered) {
 		return receivePieces(ctx, backend, id.Server.Site, buffered)
 	}
+	var all Received
+	var failure error
+	rest := bytes.NewReader(keys)
+	for part, err := range handover.Split(file) {
+		var key handover.FileKey
+		_, _ = rest.Read(key[:]) // most callers give none
+		var one Received
+		if err == nil {
+			one, err = receiveEnrolment(ctx, dir, backend, id, part, key)
+		}
+		if err == nil {
+			all.add(one)
+		} else if !errors.Is(err, handover.ErrOtherSite) { // one enrolment must not keep the others back
+			failure = cmp.Or(failure, err)
+		}
+	}
+	switch {
+	case len(all.Summary) == 0:
+		return all, cmp.Or(failure, fmt.Errorf("nothing was taken in: %w", handover.ErrOtherSite))
+	case failure != nil:
+		return all, fmt.Errorf("%s That device has another enrolment too: %w", strings.Join(all.Summary, " "), failure)
+	}
+	return all, nil
+}
+
+// receiveEnrolment reads a file twice, so that nothing is taken from one that is damaged. In between it lies in the server's
+// folder, still encrypted.
+func receiveEnrolment(ctx context.Context, dir string, backend Backend, id *kit.Identity, file io.Reader, key handover.FileKey) (Received, error) {
 	open := func(in io.Reader) (*handover.Reader, error) {
 		return handover.Open(bufio.NewReader(in), id.Server.Site, func(lock handover.Lock) (handover.FileKey, error) {
-			if len(key) == len(handover.FileKey{}) {
-				return handover.FileKey(key), nil
+			if key != (handover.FileKey{}) {
+				return key, nil
 			}
 			return lock.Unlock(id.HandoverKeys(), id.Server.Secret)
 		})

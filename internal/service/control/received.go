@@ -25,6 +25,21 @@ type Received struct {
 	Summary []string `json:"summary"`
 }
 
+// add takes in what came of a device's next enrolment, whose name the result then has.
+func (r *Received) add(next Received) {
+	next.Recovered += r.Recovered
+	next.Shares += r.Shares
+	next.Unsealed += r.Unsealed
+	next.Excluded += r.Excluded
+	next.Unreadable += r.Unreadable
+	next.Writes.New += r.Writes.New
+	next.Writes.Known += r.Writes.Known
+	next.Writes.ForReview += r.Writes.ForReview
+	next.Writes.Refused += r.Writes.Refused
+	next.Summary = slices.Concat(r.Summary, next.Summary)
+	*r = next
+}
+
 func (r *Received) say(holds bool, format string, args ...any) {
 	if holds {
 		r.Summary = append(r.Summary, fmt.Sprintf(format, args...))

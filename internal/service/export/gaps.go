@@ -33,6 +33,8 @@ type Gaps struct {
 	// Writes has the ends of each range of missing writes that may never have had a position. A site knows its gaps by position, so
 	// they are given those of a made-up term, which is last in Own. A later import that brings them closes the gap.
 	Writes [][2]event.ID `json:"missing_writes"`
+	// Unnamed has a made-up position for each loss whose writes cannot be named, or even counted.
+	Unnamed []event.Position `json:"missing_unnamed"`
 	// FormerWrites is the same for the made-up terms in Inherited.
 	FormerWrites []StoodFor `json:"former_missing_writes"`
 	// Unused is positions that hold no record, and are no gaps. If they are many, the next lines have the rest.
@@ -75,8 +77,7 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 	}
 	g.FormerWrites = stoodFor(g.Inherited, omitted.FormerLacked, mostRanges-len(g.Writes))
 	if len(omitted.Lacked) > 0 {
-		sum := event.Digest(pack.Encode(omitted.Lacked)) // so that other writes have another term
-		term := event.NewTerm(omitted.NextTerm, binary.BigEndian.Uint32(sum[:])|1<<31).WithPageSize(event.MaxPageSize)
+		term := MadeUpTerm(omitted.NextTerm, omitted.Lacked)
 		g.Own = append(g.Own, event.Position{Term: term, Seq: uint32(min(int64(omitted.Lacked.Len()), event.MaxSeq))})
 	}
 	for _, span := range tail(omitted.Void, roster.MostVoidNamed) {
@@ -86,6 +87,17 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 		g.Unused = append(g.Unused, [2]event.Position{span.First(), span.Last()})
 	}
 	return g
+}
+
+// MadeUpTerm is for positions that stand for something which has none. Anything else gives another term.
+func MadeUpTerm(number uint32, standsFor any) event.Term {
+	sum := event.Digest(pack.Encode(standsFor))
+	return event.NewTerm(number, binary.BigEndian.Uint32(sum[:])|1<<31).WithPageSize(event.MaxPageSize)
+}
+
+// RestAfter is the made-up position for whatever followed the part of a history that ends in a term.
+func RestAfter(last event.Term) event.Position {
+	return event.Position{Term: MadeUpTerm(last.Number()+1, last), Seq: 1}
 }
 
 // OnLine is the part that goes on the nth line of a file, from 0.
@@ -132,6 +144,7 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(bytes.TrimSuffix(b, []byte("}\n")), "missing_through", g.Own, jsontext.AppendPosition)
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
+	b = appendList(b, "missing_unnamed", g.Unnamed, jsontext.AppendPosition)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
 	b = appendPairs(b, "unused_positions", g.Unused, jsontext.AppendPosition)
 	b = appendList(b, "blind_spells", g.Spells, appendJSON)

@@ -18,8 +18,8 @@ func writeLines(w io.Writer, src Source, standing Standing) error {
 
 func writeOpenedLines(w io.Writer, src Source, standing Standing, keys []roster.NoteKey) error {
 	authorOf := Authors(src)
-	lines := 0
-	return writeAll(w, src, func(stretch []*event.Entry) (encoder, error) {
+	lines, marked := 0, NewMarker(w)
+	err := writeAll(marked, src, func(stretch []*event.Entry) (encoder, error) {
 		gaps := map[*event.Entry]Gaps{}
 		for i := 0; i < len(stretch) && (lines+i == 0 || len(standing.Gaps.OnLine(lines+i).Unused) > 0); i++ {
 			gaps[stretch[i]] = standing.Gaps.OnLine(lines + i)
@@ -33,6 +33,10 @@ func writeOpenedLines(w io.Writer, src Source, standing Standing, keys []roster.
 			return b
 		}, nil
 	})
+	if err != nil {
+		return err
+	}
+	return marked.End()
 }
 
 // An Author is what a line says of the phone that wrote it. Its chart is folded by that, so an import needs it.

@@ -16,6 +16,9 @@
 //   - `{1: run}`, `{2: share}`, `{3: writes}`, `{5: [stretch, whether it has a rival]}`: In that order.
 //   - `{4: [unreadable]}`: The end.
 //
+// A device that has been enrolled more than once saves `lifeboat handover 3\n`, then such a file for each enrolment, each after
+// its length in 64 bits, and then a length of zero.
+//
 // For the first form, the private key is HKDF-Expand-SHA-256 of the site's copy key, with `lifeboat 1 handover key`. The first
 // server that finds none on the roster puts the public key there, in hex, as the setting `handover-key`.
 package handover

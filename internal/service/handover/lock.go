@@ -73,8 +73,9 @@ func (to audience) preamble(site trust.Key, key FileKey) (preamble []byte, err e
 
 // Begins reports whether something begins as a handover file does.
 func Begins(in io.Reader) bool {
-	_, err := readMagic(in)
-	return err == nil
+	start := make([]byte, len(sharedMagic))
+	_, err := io.ReadFull(in, start)
+	return err == nil && slices.Contains([]string{sharedMagic, privateMagic, severalMagic}, string(start))
 }
 
 func readMagic(in io.Reader) (private bool, err error) {

@@ -47,10 +47,11 @@ func (s *sealer) put(record any) {
 }
 
 // Write makes a phone's file. It changes nothing on the phone, which hands the same over again when it returns.
-func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
+// It gives the file's last record, which says what that lacks.
+func Write(out io.Writer, p *phone.Phone, now clock.Now) (End, error) {
 	to, err := audienceOf(p.Status().Site, p.Roster())
 	if err != nil {
-		return err
+		return End{}, err
 	}
 	s, preamble := newSealer(out, p.Status().Site, to)
 	head := Head{Phone: p.Key(), Saved: p.SiteTime(now), Roster: p.Roster().Beyond(nil), Checkpoints: p.Checkpoints()}
@@ -63,8 +64,13 @@ func Write(out io.Writer, p *phone.Phone, now clock.Now) error {
 	for _, part := range p.SnapshotAndCounts() {
 		s.put(Record{Part: &part})
 	}
-	s.put(Record{End: &End{Unreadable: unreadable + p.UnreadableWrites()}})
-	return s.err
+	writes := p.UnreadableWrites()
+	if _, unnamed := p.UnreadWrites(); unnamed {
+		writes = max(writes, 1)
+	}
+	end := End{Unreadable: unreadable + writes}
+	s.put(Record{End: &end})
+	return end, s.err
 }
 
 func (s *sealer) putHistory(p *phone.Phone) (unreadable int) {

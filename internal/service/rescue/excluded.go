@@ -133,7 +133,7 @@ func notIn(l *ledger.Ledger, entries []event.Entry) []event.Entry {
 }
 
 // noteOmitted works out what the history lacks besides its missing positions. It is given the writes that excluded runs only name.
-func (h *History) noteOmitted(site *history.History, queue *review.Queue, named []event.ID) {
+func (h *History) noteOmitted(site *history.History, queue *review.Queue, named []event.ID, unread stretch.Ranges) {
 	var atHand, aside stretch.Ranges
 	for i := range h.review {
 		atHand.Add(h.review[i].ID)
@@ -147,6 +147,8 @@ func (h *History) noteOmitted(site *history.History, queue *review.Queue, named 
 	h.Unreviewed = keptOut.Held.Minus(h.Locked)
 	h.Unsent = h.omitted.Lacked.Minus(atHand).Minus(aside).Minus(keptOut.Held).Minus(h.Locked)
 	h.omitted.Lacked = h.Locked.Union(h.Unreviewed).Union(h.Unsent)
+	h.Unreadable = unread.Minus(atHand).Minus(aside).Minus(keptOut.Rejected).Minus(h.omitted.Lacked)
+	h.omitted.Lacked = h.omitted.Lacked.Union(h.Unreadable)
 }
 
 // withoutRejected sets aside those of some entries that an operator has found false.

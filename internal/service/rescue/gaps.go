@@ -19,7 +19,11 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 // what it lacks, whether the file had gaps or the import is cut short.
 func recordExtent(s *server.Server, survey Survey, inPlace event.Spans) error {
 	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked, InPlace: inPlace}
-	if isOwn := len(record.Extent) < len(survey.Extent); !isOwn {
+	isOwn := len(record.Extent) < len(survey.Extent)
+	if isOwn { // the site's own roll call says which of its phones may have more
+		record.Extent = record.Extent.Minus(survey.Unnamed)
+	}
+	if !isOwn {
 		record.KeptOut = s.Roster().NewsIn(survey.Extent, survey.KeptOut)
 	} else if lacked := record.Locked; lacked != nil && s.AccountsFor(lacked.IDs) { // or they would be counted twice
 		record.Extent, record.Locked = record.Extent.Minus(record.Extent.OfTerm(lacked.StandIns)), nil
@@ -64,7 +68,8 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	isNews := false
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
-		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(im.survey.Unused).Union(s.UnlockedSince()).Intersect(gaps)
+		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(im.survey.Unused).Union(s.UnlockedSince())
+		record.Found = record.Found.Intersect(gaps).Union(im.survey.restsBrought(gaps))
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0 ||

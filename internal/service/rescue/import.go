@@ -39,6 +39,9 @@ type Site interface {
 // Each event keeps the bytes that its author wrote and, as a rule, its position (inplace.go). If it must be stamped again, the
 // server notes on it the positions that it had, by which the others name it, and where it belongs.
 func Import(ctx context.Context, site Site, survey Survey, export io.Reader, patience time.Duration) (int, error) {
+	if survey.End == EndCut && !survey.Partial {
+		return 0, fmt.Errorf("nothing was imported: %w", ErrCut)
+	}
 	im := importer{site: site, patience: patience, survey: survey, heldIDs: map[event.ID]bool{}}
 	if err := im.checkPhones(ctx); err != nil {
 		return 0, err

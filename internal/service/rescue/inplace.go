@@ -21,7 +21,7 @@ import (
 // release has given that site's events new positions, here or on their way here, since the two kinds would not be in order.
 func continuable(s *server.Server, survey Survey) event.Spans {
 	r := s.Roster()
-	named := survey.Extent.Union(survey.ReviewStamps).FromStart()
+	named := survey.Extent.Minus(survey.Unnamed).Union(survey.ReviewStamps).FromStart()
 	if survey.Locked != nil {
 		named = named.Minus(named.OfTerm(survey.Locked.StandIns))
 	}

@@ -15,8 +15,10 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/export"
 )
 
 // mostNamed is how many shared wristbands a refusal lists.
@@ -48,6 +50,11 @@ type Survey struct {
 	KeptOut           roster.KeptOut        `json:",omitzero"`
 	BlindSpells       []roster.BlindSpell   `json:",omitempty"`
 	HasLinks          bool                  // some line says what its phone's boot followed
+	// Unnamed is the made-up positions of the Extent that stand for losses of unknown size.
+	Unnamed event.Spans `json:",omitempty"`
+	End     End
+	// Partial is the operator's word to take a file that was cut.
+	Partial bool
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
 	AsNew bool
 }
@@ -71,16 +78,26 @@ type Origin struct {
 }
 
 // SurveyOf checks every line of an export.
-func SurveyOf(export io.Reader) (Survey, error) {
+func SurveyOf(file io.Reader) (Survey, error) {
 	survey := Survey{Wristbands: map[string]*Wristband{}, Bags: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
 	var positions, stamps, reviewStamps, former []event.Span
 	reached := map[event.Term]uint32{}
-	for line, err := range Lines(export) {
+	var marks marksMet
+	var unplaced stretch.Ranges
+	var highest, lastStamped event.Term
+	for line, err := range Lines(file) {
 		if err != nil {
 			return Survey{}, err
 		}
 		survey.Events++
+		highest = max(highest, line.Position.Term)
+		marks.add(line.marks)
+		if line.ForReview || line.unstamped() {
+			unplaced.Add(line.ID)
+		} else {
+			lastStamped = max(lastStamped, line.Position.Term)
+		}
 		if _, opens := line.key(); !opens && restricted.Is(line.Kind) {
 			survey.Unopened++
 		}
@@ -114,7 +131,12 @@ func SurveyOf(export io.Reader) (Survey, error) {
 	for term, last := range reached {
 		survey.Extent = append(survey.Extent, event.Span{Term: term, From: 1, To: last})
 	}
-	survey.Extent = event.SpansOf(survey.Extent...)
+	if survey.End = marks.end(survey.Events); survey.End == EndCut {
+		survey.Unnamed = append(survey.Unnamed, export.RestAfter(cmp.Or(lastStamped, highest)).Span())
+	}
+	survey.noteUnplaced(unplaced, highest.Number()+1)
+	survey.Unnamed = event.SpansOf(survey.Unnamed...)
+	survey.Extent = event.SpansOf(survey.Extent...).Union(survey.Unnamed)
 	survey.Inherited = event.SpansOf(survey.Inherited...).FromStart()
 	return survey, nil
 }
@@ -156,6 +178,9 @@ func (s *Survey) noteExtent(line *Line, reached map[event.Term]uint32) {
 	}
 	for _, at := range line.gaps.Inherited {
 		s.Inherited = append(s.Inherited, at.Span())
+	}
+	for _, at := range line.gaps.Unnamed {
+		s.Unnamed = append(s.Unnamed, at.Span())
 	}
 }
 

@@ -32,8 +32,11 @@ type seen struct {
 func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
-	lines := 0
+	lines, marked := 0, export.NewMarker(out)
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), h.omitted)
+	if len(h.Unnamed) > 0 {
+		gaps.Unnamed = []event.Position{{Term: export.MadeUpTerm(h.omitted.NextTerm, h.Unnamed), Seq: 1}}
+	}
 	write := func(e *event.Entry, end string) error {
 		author := h.roster.Author(e.ID.Phone)
 		if _, flagged := slices.BinarySearchFunc(h.intruded, e.ID, event.ID.Compare); flagged {
@@ -48,12 +51,15 @@ func (h *History) WriteLines(w io.Writer) error {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
 		line = append(line, end...)
-		_, err := out.Write(line)
+		_, err := marked.Write(line)
 		return err
 	}
 	err := h.view.History(func(e *event.Entry) error { return write(e, "}\n") })
 	for i := 0; i < len(h.review) && err == nil; i++ {
 		err = write(&h.review[i], `,"for_review":true}`+"\n")
+	}
+	if err == nil {
+		err = marked.End()
 	}
 	return errors.Join(err, out.Flush())
 }
@@ -83,6 +89,7 @@ type Line struct {
 	keptOut      roster.KeptOut        // likewise
 	blindSpells  []roster.BlindSpell   // likewise
 	unused       event.Spans           // on its first lines
+	marks        export.Marks
 	orderNotes   event.Fields
 	inPlace      bool // it keeps its position, and has its counts
 	counts       []uint32
@@ -124,6 +131,7 @@ func Lines(r io.Reader) iter.Seq2[Line, error] {
 // lineFields is what an export's line has besides its write.
 type lineFields struct {
 	export.Gaps
+	export.Marks
 	ID            event.ID
 	After         *event.ID
 	Position      event.Position
@@ -160,13 +168,13 @@ func parseLine(raw lines.Line) (Line, error) {
 	if in.ID == (event.ID{}) || !in.Position.Span().Valid() {
 		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
 	}
-	if slices.ContainsFunc(slices.Concat(in.Former, in.Again, in.Own, in.Inherited, []event.Position{in.Position}), impossible) {
+	if slices.ContainsFunc(slices.Concat(in.Former, in.Again, in.Own, in.Inherited, in.Unnamed, []event.Position{in.Position}), impossible) {
 		return Line{}, errors.New("it names a position that no server could have given")
 	}
 	line := Line{
 		Position: in.Position, Stamped: in.Stamped / 1000, ForReview: in.ForReview, Ward: in.Ward, Copied: in.Copied,
 		Flagged: strings.HasSuffix(in.Author, report.AfterRevocation),
-		place:   in.place(), former: in.Former, again: in.Again, linked: in.linked(), seenAll: in.Seen == nil, gaps: in.Gaps,
+		place:   in.place(), former: in.Former, again: in.Again, linked: in.linked(), seenAll: in.Seen == nil, gaps: in.Gaps, marks: in.Marks,
 	}
 	if len(in.Former) == 0 && line.place.Position != in.Position && !in.ForReview {
 		line.former, line.misplaced = []event.Position{line.place.Position}, true

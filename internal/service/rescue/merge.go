@@ -57,7 +57,7 @@ func (p *Pool) Merge() (*History, error) {
 	if err := p.fillHoles(l, queue, offers); err != nil {
 		return nil, err
 	}
-	unread := coded.Union(p.encrypted)
+	unread := coded.Union(p.unopened)
 	p.extend(site, unread)
 	unproved, err := p.glean(site)
 	if err != nil {
@@ -90,7 +90,7 @@ func (p *Pool) Merge() (*History, error) {
 	h.Locked = notHeld(l, locked)
 	h.review = forReview
 	h.ForReview = len(h.review)
-	h.noteOmitted(site, queue, named)
+	h.noteOmitted(site, queue, named, notHeld(l, p.unread))
 	return h, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
+	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue/bundle"
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/memstore"
@@ -34,7 +35,8 @@ type Pool struct {
 	shares      []owned
 	excluded    []run.Run
 	dockets     []run.Run
-	encrypted   event.Spans // the positions of the runs that could not be decrypted
+	unopened    event.Spans    // the positions of the runs that could not be decrypted, or read
+	unread      stretch.Ranges // the writes that could not be read
 	outboxes    [][]event.Event
 	carried     []carried
 	checkpoints []checkpoint.Issue
@@ -55,6 +57,10 @@ type Report struct {
 	Unreviewed stretch.Ranges
 	// Unsent names the other writes that are known to have been made, by their phones' later writes or by records that name them.
 	Unsent stretch.Ranges
+	// Unreadable names those that a phone could not read from its disk, and that none of the others has.
+	Unreadable stretch.Ranges
+	// Unnamed lists the phones whose disks may have lost writes that nothing names.
+	Unnamed []string
 	// Encrypted counts the runs on holders' phones that could not be decrypted.
 	Encrypted int
 	// LockedSnapshot is set if something is missing or void, and a phone has a snapshot that was not opened.
@@ -65,8 +71,14 @@ type Report struct {
 	MorePhones int
 	Unread     []string   // phones on the roster that were not given
 	Empty      []string   // folders that were given, and have no phone in them
+	Foreign    []string   // those in which a device that was given keeps other sites
 	Aside      []event.ID // left out: refused by a server, or rejected by an operator
 	Damage     []string
+}
+
+// HasGaps reports whether anything is known or feared to be missing.
+func (r Report) HasGaps() bool {
+	return len(r.Missing)+len(r.Locked)+len(r.Unreviewed)+len(r.Unsent)+len(r.Unreadable)+len(r.Unnamed) > 0
 }
 
 // Add takes in one phone, checking the roster's signatures and every seal.
@@ -95,7 +107,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		if r.Encrypted() {
 			p.report.Encrypted++
 			if !run.IsDocket(r.Seal.Span()) { // the roster names a docket's events
-				p.encrypted = p.encrypted.Union(event.Spans{r.Seal.Span()})
+				p.unopened = p.unopened.Union(event.Spans{r.Seal.Span()})
 			}
 		} else if err := r.Verify(roster.EverSealed{Roster: p.roster}); err != nil {
 			b.Damage = append(b.Damage, err.Error())
@@ -107,6 +119,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	for _, line := range b.Damage {
 		p.report.Damage = append(p.report.Damage, b.Self.Name+": "+line)
 	}
+	p.noteUnread(b)
 	p.outboxes = append(p.outboxes, b.Outbox)
 	for _, s := range b.Carried {
 		p.carried = append(p.carried, carried{Stretch: s, by: b.Self.Phone})
@@ -116,6 +129,19 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = b.Kit
 	return nil
+}
+
+// noteUnread takes a phone's word for what it could not read, as far as a file can name that.
+func (p *Pool) noteUnread(b bundle.Bundle) {
+	invalid := func(ids stretch.Range) bool { return !ids.Valid() }
+	unnamed := slices.ContainsFunc(b.Unread.Writes, invalid) || b.Unread.Writes.Len() > export.MostNamedWrites
+	if !unnamed {
+		p.unread = p.unread.Union(stretch.RangesOf(b.Unread.Writes...))
+	}
+	if unnamed || b.Unread.Unnamed {
+		p.report.Unnamed = append(p.report.Unnamed, b.Self.Name)
+	}
+	p.unopened = p.unopened.Union(event.SpansOf(slices.DeleteFunc(b.Unread.Positions, func(s event.Span) bool { return !s.Valid() })...))
 }
 
 // applyRoster acts on the revocations, now that every phone has told of those it knows.

@@ -22,16 +22,20 @@ var errEmpty = errors.New("there is no phone in that folder; it may have been re
 // Read merges one or more phones, each given as its folder or as its rescue file. The kit may be nil.
 func Read(paths []string, k *kit.Kit) (*History, error) {
 	var pool Pool
-	var dealer *unlock.Dealer
 	var handoverKeys []*ecdh.PrivateKey // they open what holders locked under 0.7.0 or earlier
 	if k != nil {
 		keys := k.Keys()
-		dealer, handoverKeys = k.Dealer(), keys.HandoverKeys()
+		handoverKeys = keys.HandoverKeys()
 		for _, of := range append(keys.Earlier(), keys) {
 			pool.DirectoryKeys = append(pool.DirectoryKeys, of.DirectoryKey())
 		}
 	}
-	consent := gatherConsent(paths, dealer)
+	paths, foreign, err := enrolmentsOf(paths, k)
+	if err != nil {
+		return nil, err
+	}
+	pool.report.Foreign = foreign
+	consent := gatherConsent(paths, dealerOf(k))
 	openers := append(consent.rescueKeys(), handoverKeys...)
 	pool.HolderKeys = consent.holderKeys()
 	var nameless []bundle.Bundle // they go last, and are taken to be of the others' site
@@ -60,6 +64,13 @@ func Read(paths []string, k *kit.Kit) (*History, error) {
 		}
 	}
 	return pool.Merge()
+}
+
+func dealerOf(k *kit.Kit) *unlock.Dealer {
+	if k == nil {
+		return nil
+	}
+	return k.Dealer()
 }
 
 func readPhone(path string, consent consent) (bundle.Bundle, error) {

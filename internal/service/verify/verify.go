@@ -3,6 +3,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -32,8 +33,39 @@ type Report struct {
 	Checkpoint *Match `json:"checkpoint,omitempty"`
 }
 
-// Folder checks a server's or a phone's folder. An error means that it could not be checked.
+// Folder checks a server's folder, or each enrolment in a phone's. An error means that it could not be checked.
 func Folder(dir string, keys folder.KeySource) (Report, error) {
+	enrolments, err := folder.Enrolments(dir)
+	if len(enrolments) == 0 {
+		report, errStore := oneStore(dir, keys)
+		if len(report.Damage) == 0 && report.Runs == 0 && folder.Hollow(dir) {
+			report.Damage = []string{"its store has no record, as in a copy that was stopped early, or a replacement that no phone has reached"}
+		}
+		return report, cmp.Or(errStore, err)
+	}
+	all, joined := Report{Damage: []string{}}, false
+	for _, enrolment := range enrolments {
+		one, err := oneStore(enrolment, keys)
+		if errors.Is(err, phone.ErrNotEnrolled) { // the app leaves a blank store where one has retired
+			continue
+		} else if err != nil {
+			return Report{}, err
+		}
+		all.Runs, all.Entries, all.Shares, joined = all.Runs+one.Runs, all.Entries+one.Entries, all.Shares+one.Shares, true
+		for _, line := range one.Damage {
+			if enrolment != dir {
+				line = enrolment + ": " + line
+			}
+			all.Damage = append(all.Damage, line)
+		}
+	}
+	if !joined {
+		return Report{}, phone.ErrNotEnrolled
+	}
+	return all, nil
+}
+
+func oneStore(dir string, keys folder.KeySource) (Report, error) {
 	st, err := folder.ReadStore(dir, keys)
 	switch {
 	case errors.Is(err, folder.ErrNoStore) && folder.NeverServed(dir):

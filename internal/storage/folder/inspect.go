@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -47,6 +48,20 @@ func ChecksumFaults(dir string) ([]string, error) {
 		return nil, err
 	}
 	return beneath.Damage(), beneath.Close()
+}
+
+// Hollow reports whether a server's folder has no record, though it is neither a new site's nor a standby's. A copy that was
+// stopped early is so. That needs no key.
+func Hollow(dir string) bool {
+	if !IsServer(dir) || NeverServed(dir) || LoadStandby(dir) != nil {
+		return false
+	}
+	beneath, err := readFiles(dir)
+	if err != nil {
+		return false // whoever reads the store is told why
+	}
+	defer beneath.Close()
+	return cryptstore.Blank(beneath)
 }
 
 // ReadFileCache opens the file cache of a server's folder for reading.

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -26,8 +27,28 @@ func RemainsKey(key string) string { return remainsPrefix + key }
 // RemainsOf is the key of the damaged record whose remains are under a key, if any are.
 func RemainsOf(key string) (string, bool) { return strings.CutPrefix(key, remainsPrefix) }
 
+const damagedRecord = "the record with key "
+
 // DamagedRecord is the line of a Damage report for a record whose key is still known.
-func DamagedRecord(key string) string { return fmt.Sprintf("the record with key %x is damaged", key) }
+func DamagedRecord(key string) string { return fmt.Sprintf("%s%x is damaged", damagedRecord, key) }
+
+// LostKeys reports whether damage has taken records from a store of which not even the keys are known.
+func LostKeys(st Store) bool {
+	return slices.ContainsFunc(st.Damage(), func(line string) bool { return !strings.Contains(line, damagedRecord) })
+}
+
+// These are what a Damage report says of the losses that can leave a store as it once was.
+const (
+	FileMissing = "the file is missing"
+	CutShort    = "cut short"
+)
+
+// MayEndEarly reports whether a store has had such a loss, so that even its Vital records may be older ones.
+func MayEndEarly(st Store) bool {
+	return slices.ContainsFunc(st.Damage(), func(line string) bool {
+		return strings.Contains(line, FileMissing) || strings.Contains(line, CutShort)
+	})
+}
 
 // UnreadPart begins what a Damage report says of a part that gives read errors. Its records are out of sight, but
 // are kept, and are back when the store is next opened with that part readable.

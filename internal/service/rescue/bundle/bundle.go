@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/checkpoint"
@@ -19,7 +20,9 @@ import (
 )
 
 const (
-	magic = "lifeboat phone bundle 4\n"
+	magic = "lifeboat phone bundle 5\n"
+	// A file of version 4 says only in words what its phone could not read.
+	fourthMagic = "lifeboat phone bundle 4\n"
 	// A file of version 3 has no checkpoints and no directory. One of version 2 has no carried writes either, and one of
 	// version 1 no shares.
 	thirdMagic  = "lifeboat phone bundle 3\n"
@@ -50,9 +53,28 @@ type Bundle struct {
 	Checkpoints []checkpoint.Issue `cbor:"-"`
 	// Directory has its snapshot, which only the kit opens.
 	Directory []directory.Part `cbor:"-"`
+	Unread    Unread           `cbor:"-"`
 }
 
-// contents is what a file holds.
+// Unread is what a phone had, and could not read from its disk. A rescue lacks it, unless other phones have it.
+type Unread struct {
+	_         struct{} `cbor:",toarray"`
+	Positions event.Spans
+	Writes    stretch.Ranges // its own, and those that it carried
+	Unnamed   bool           // it may have had writes of its own besides
+}
+
+// unreadOutbox ends the line of Damage that counts those writes.
+const unreadOutbox = " writes of the outbox cannot be read"
+
+// whole is what a file holds.
+type whole struct {
+	_        struct{} `cbor:",toarray"`
+	Contents contents
+	Unread   Unread
+}
+
+// contents is all that a file of version 4 holds.
 type contents struct {
 	_           struct{} `cbor:",toarray"`
 	Writes      writes
@@ -84,6 +106,9 @@ func Of(p *phone.Phone) Bundle {
 		if r, err := p.RunStore().Read(it); err == nil {
 			b.Runs = append(b.Runs, r)
 		} else {
+			if !run.IsDocket(it.Span) { // the roster names a docket's events
+				b.Unread.Positions = b.Unread.Positions.Union(event.Spans{it.Span})
+			}
 			b.Damage = append(b.Damage, it.Fault(err))
 		}
 	}
@@ -98,6 +123,7 @@ func Of(p *phone.Phone) Bundle {
 		if s, err := p.Carried().Read(it); err == nil {
 			b.Carried = append(b.Carried, s)
 		} else {
+			b.Unread.Writes = b.Unread.Writes.Union(stretch.Ranges{it.IDs})
 			b.Damage = append(b.Damage, fmt.Sprintf("%d writes that it carries for another phone: %v", it.IDs.Len(), err))
 		}
 	}
@@ -109,15 +135,17 @@ func Of(p *phone.Phone) Bundle {
 		}
 	}
 	if n := p.UnreadableWrites(); n > 0 {
-		b.Damage = append(b.Damage, fmt.Sprintf("%d writes of the outbox cannot be read", n))
+		b.Damage = append(b.Damage, fmt.Sprint(n, unreadOutbox))
 	}
+	own, unnamed := p.UnreadWrites()
+	b.Unread.Writes, b.Unread.Unnamed = b.Unread.Writes.Union(own), unnamed
 	return b
 }
 
 // Marshal returns what a rescue file locks: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
 	w := writes{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit}
-	body := pack.Encode(contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory})
+	body := pack.Encode(whole{Contents: contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory}, Unread: b.Unread})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -125,14 +153,17 @@ func (b Bundle) Marshal() []byte {
 // Parse reads what Marshal wrote.
 func Parse(file []byte) (Bundle, error) {
 	const sumSize = len(event.Hash{})
-	var c contents
-	w := &c.Writes
-	for start, into := range map[string]any{magic: &c, thirdMagic: w, secondMagic: &w.History, firstMagic: &w.History.Bundle} {
+	var all whole
+	c, w := &all.Contents, &all.Contents.Writes
+	for start, into := range map[string]any{magic: &all, fourthMagic: c, thirdMagic: w, secondMagic: &w.History, firstMagic: &w.History.Bundle} {
 		rest, ok := bytes.CutPrefix(file, []byte(start))
 		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
 			b := w.History.Bundle
 			b.Shares, b.Carried, b.Kit = w.History.Shares, w.Carried, w.Kit
 			b.Checkpoints, b.Directory = c.Checkpoints, c.Directory
+			if b.Unread = all.Unread; start != magic {
+				b.Unread.Unnamed = slices.ContainsFunc(b.Damage, func(line string) bool { return strings.HasSuffix(line, unreadOutbox) })
+			}
 			return b, nil
 		}
 	}

@@ -16,8 +16,9 @@ const (
 	manifestEntry = 16
 )
 
-// A manifest is one that has been read. It is zero if there was none.
+// A manifest is one that has been read. It says nothing if there was none, or if it does not check.
 type manifest struct {
+	absent bool            // there is no such file, or only an empty one
 	synced map[label]int64 // the length of each segment
 	newest newest
 	vital  vital
@@ -45,7 +46,7 @@ func (s *Store) readManifest() manifest {
 		buf, err = os.ReadFile(s.folder.path(manifestName))
 	}
 	if err != nil || len(buf) < manifestHead {
-		return manifest{}
+		return manifest{absent: len(buf) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))}
 	}
 	end := int64(order.Uint32(buf[4:]))
 	if end < manifestHead || end > int64(len(buf)) || order.Uint32(buf) != crc32.Checksum(buf[4:end], castagnoli) {
@@ -56,7 +57,7 @@ func (s *Store) readManifest() manifest {
 		synced[label{order.Uint32(rest), salt(rest[4:])}] = int64(order.Uint32(rest[12:]))
 	}
 	replaced := newestIn(buf, end)
-	return manifest{synced, replaced, vitalIn(buf, end+replaced.size())}
+	return manifest{synced: synced, newest: replaced, vital: vitalIn(buf, end+replaced.size())}
 }
 
 // sectionAt is the items of the section at an offset, which has their count before them and a checksum after. It is nil

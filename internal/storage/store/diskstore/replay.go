@@ -12,7 +12,7 @@ import (
 	"lifeboat/internal/storage/store"
 )
 
-const fileMissing = "the file is missing"
+const fileMissing = store.FileMissing
 
 // replay builds the index from the segments, given how much of each the manifest says was synced.
 // It returns the rest of the last one.
@@ -69,6 +69,9 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 	for _, l := range slices.SortedFunc(maps.Keys(synced), func(a, b label) int { return int(a.number) - int(b.number) }) {
 		s.report(&segment{label: l}, fileMissing)
 		holed = holed || l.number < s.number
+	}
+	if m.absent && len(labels) > 0 && s.lock == nil { // an owner writes it again
+		s.damage = append(s.damage, manifestName+": "+fileMissing+", so others may be too, as in a copy that was stopped")
 	}
 	s.index.dropCompacted(restored)
 	s.hideDamaged()

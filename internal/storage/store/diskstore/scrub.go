@@ -121,7 +121,9 @@ func (s *Store) ReadFault() error {
 	return nil
 }
 
-func cutShort(from, to int64) string { return fmt.Sprintf("cut short, from %d bytes to %d", from, to) }
+func cutShort(from, to int64) string {
+	return fmt.Sprintf("%s, from %d bytes to %d", store.CutShort, from, to)
+}
 
 // flaw describes a piece that is not whole.
 func (p piece) flaw() string {

@@ -17,6 +17,8 @@ type Omitted struct {
 	Unused event.Spans
 	// BlindSpells is when records may have been lost with no trace.
 	BlindSpells []roster.BlindSpell
+	// Unnamed says that it may lack more than these name, since it is of a stopped server's disk which is damaged.
+	Unnamed bool
 	// NextTerm is a number above that of every term.
 	NextTerm uint32
 }

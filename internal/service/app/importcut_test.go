@@ -1,0 +1,47 @@
+package app
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"lifeboat/internal/service/english"
+	"lifeboat/internal/service/rescue"
+)
+
+func TestAnImportThatHasStoppedGivesNoAllClearAndCallsNoDoseDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestSite(t, 64)
+		a := []offline{s.enrol("b1", "A"), s.enrol("b2", "A"), s.enrol("b3", "A")}[0]
+		var lines []string
+		add := func(key, kind, body string) {
+			lines = append(lines, fmt.Sprintf(`{"type":"patient","key":%q,"kind":%q,"body":%s,"id":"7-1-%d","position":"1.00000006:%[4]d","time":%d,"seen":{}}`+"\n",
+				key, kind, body, len(lines)+1, time.Now().UnixMilli()))
+		}
+		add("P-1", "register", `{"ward":"A"}`)
+		add("P-1", "drug_order", `{"drug":"gentamicin","dose":"240 mg","every_h":24}`)
+		for len(lines) < 2100 { // more than one batch
+			add("P-2", "note", `{}`)
+		}
+		first := strings.Join(lines, "")
+		add("P-1", "allergy", `{"substance":"latex"}`)
+		whole := strings.Join(lines, "")
+		survey := must(rescue.SurveyOf(strings.NewReader(whole)))
+		for i, file := range []io.Reader{io.MultiReader(strings.NewReader(first), iotest.ErrReader(io.ErrUnexpectedEOF)), strings.NewReader(whole)} {
+			_, err := rescue.Import(t.Context(), importing{s}, survey, file, time.Minute)
+			a.chartOf("P-1")
+			a.use(3*saveEvery, onScreen)
+			chart, ended := a.chartOf("P-1"), i == 1
+			if len(chart.Orders) != 1 || (err == nil) != ended {
+				t.Fatalf("try %d gives %v, and the orders %v", i+1, err, chart.Orders)
+			}
+			if chart.Complete != ended || (chart.Orders[0].UnknownWhy == "") != ended {
+				t.Errorf("after try %d the chart says %q, and its order's doubt is %q", i+1, english.Of(chart.Lacks), chart.Orders[0].UnknownWhy)
+			}
+		}
+	})
+}
