@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
+var endMark = regexp.MustCompile(`,"ends_export":\d+}\n$`)
+
 func startsWith(t *testing.T, export, earlier string) {
 	t.Helper()
-	if !strings.HasPrefix(export, earlier) {
+	if !strings.HasPrefix(endMark.ReplaceAllString(export, "}\n"), endMark.ReplaceAllString(earlier, "}\n")) {
 		t.Errorf("the export\n%s\ndoes not start with the earlier one\n%s", export, earlier)
 	}
 }
