@@ -53,7 +53,7 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 	s.roll.NoteSilence(c, s.now.Mono-c.LastHeard)
 	c.LastHeard = s.now.Mono
 	if c.Client != nil {
-		c.Client.NoteContact(s.clock.Present(), s.clock.Now.Mono)
+		c.Client.NoteContact(s.clock.Present(), s.clock.Now)
 		s.air.transfers.Received(now.Mono, c.Peer, len(data))
 	}
 	if c.Stalled {
@@ -115,6 +115,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.relay.Receive(c, m)
 	case *wire.Report:
 		return s.onReport(c, m)
+	case *wire.PileHeld:
+		s.onPileHeld(c, m)
 	case *wire.Remnants:
 		c.Remnants = m.Kept
 	case *wire.LostWrite:
@@ -228,6 +230,7 @@ func (s *Server) resetSession(c *session) {
 	s.upkeep.shares.Reset(c)
 	s.upkeep.syncer.Reset(c)
 	s.upkeep.caveatsTold.Reset(c)
+	s.upkeep.piles.Reset(c)
 	s.roll.Reset(c)
 	s.relay.Reset(c)
 	s.writes.replicator.Reset(c)
