@@ -174,9 +174,10 @@ export class Site {
     return json(response);
   }
 
-  /** The history, one object an event. */
+  /** The history, one object an event, without the mark of the export's end. */
   events() {
     return this.run("export")
+      .replace(/,"ends_export":\d+}$/, "}")
       .split("\n")
       .map((line) => JSON.parse(line));
   }
