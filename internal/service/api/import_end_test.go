@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
 )
@@ -56,7 +58,8 @@ func TestAnImportThatStopsBeforeARescuesUnsentWritesSaysThatItLacksThem(t *testi
 	for seq := 1; seq <= stamped; seq++ {
 		lines = append(lines, formerLine(7, 1, seq, "note", `{}`, ""))
 	}
-	unsent := `{"type":"patient","key":"P-1","kind":"allergy","body":{"substance":"latex"},"id":"00000008-000000000001-1","position":"2.0000000d:1","time":1,"stamped":0,"seen":{}}` + "\n"
+	madeUp := event.NewTerm(2, 0).WithPageSize(event.MaxPageSize) // as a rescue gives to what no server had stamped
+	unsent := fmt.Sprintf(`{"type":"patient","key":"P-1","kind":"allergy","body":{},"id":"00000008-000000000001-1","position":"%s:1","time":1,"seen":{}}`+"\n", madeUp)
 	lines = marked(append(lines, unsent)...)
 	s, survey := newSite(t, 3, server.Config{}), must(rescue.SurveyOf(strings.NewReader(strings.Join(lines, ""))))
 	cut := io.MultiReader(strings.NewReader(strings.Join(lines[:stamped], "")), iotest.ErrReader(io.ErrUnexpectedEOF))
