@@ -152,9 +152,11 @@ func TestALinkFromBeforeARestartIsNotKeptAlive(t *testing.T) {
 			t.Fatal("no check was answered")
 		}
 	}
-	time.Sleep(answerChecksFor)
-	if answered() {
-		t.Error("checks are still answered, though no handshake has begun")
+	for steps := time.Duration(0); answered(); steps++ {
+		if steps > 2*answerChecksFor/checkStep {
+			t.Fatal("checks are still answered, though no handshake has begun")
+		}
+		time.Sleep(checkStep)
 	}
 }
 

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,14 +14,24 @@ const (
 	// A browser begins its handshake as soon as a check is answered. One that only goes on checking is keeping up a link
 	// from before the hub restarted. Its checks are ignored after this long, so that it finds out and dials again.
 	answerChecksFor = 2 * time.Second
+	// That time is counted in steps, so that a pause of this machine does not use it up.
+	checkStep = 100 * time.Millisecond
 )
 
 // packets presents one caller's datagrams as the socket that an ICE agent expects.
 type packets struct {
 	net.Conn
-	ended       func() // is called when reading fails
-	began       time.Time
-	handshaking bool // a packet of the handshake has come
+	ended       func()      // is called when reading fails
+	overdue     atomic.Bool // see awaitHandshake
+	handshaking bool        // a packet of the handshake has come
+}
+
+// awaitHandshake returns once checks are no longer to be answered without one.
+func (p *packets) awaitHandshake() {
+	for range answerChecksFor / checkStep {
+		time.Sleep(checkStep)
+	}
+	p.overdue.Store(true)
 }
 
 func (p *packets) ReadFrom(buffer []byte) (int, net.Addr, error) {
@@ -31,7 +42,7 @@ func (p *packets) ReadFrom(buffer []byte) (int, net.Addr, error) {
 			return 0, nil, err
 		}
 		p.handshaking = p.handshaking || n > 0 && buffer[0] == dtlsHandshake
-		if p.handshaking || time.Since(p.began) < answerChecksFor {
+		if p.handshaking || !p.overdue.Load() {
 			return n, p.RemoteAddr(), nil
 		}
 	}

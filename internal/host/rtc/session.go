@@ -40,7 +40,9 @@ func runSession(ctx context.Context, conn net.Conn, own identity, serve func(tra
 	}
 	names, _ := credentialsIn(first[:n]) // the listener accepts no other first packet
 	// That first check goes unanswered. The browser repeats it within about 50 ms, and the agent is ready by then.
-	mux := webrtc.NewICEUDPMux(noLogs.NewLogger(""), &packets{Conn: conn, ended: end, began: time.Now()})
+	caller := &packets{Conn: conn, ended: end}
+	go caller.awaitHandshake()
+	mux := webrtc.NewICEUDPMux(noLogs.NewLogger(""), caller)
 	defer mux.Close()
 	connection, err := newConnection(mux, names, own)
 	if err != nil {
