@@ -48,10 +48,10 @@ func TestAnImportKeepsApartAWristbandThatBothSitesListedAlike(t *testing.T) {
 	t.Parallel()
 	there, here := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
 	for _, s := range []*site{there, here} {
-		s.do(request{path: lists, body: "Wristband,Ward,Triage\nT-1,Gate,red\n"})
+		s.expect(request{path: lists, body: "Wristband,Ward,Triage\nT-1,Gate,red\n"}, 200, nil)
 		s.await(v1+"charts/patient/T-1", fields{"patient.triage.category": "red"})
 	}
-	there.do(request{path: lists, body: "Wristband,Ward\nT-2,Gate\n"})
+	there.expect(request{path: lists, body: "Wristband,Ward\nT-2,Gate\n"}, 200, nil)
 	there.await(v1+"charts/patient/T-2", fields{"patient.place.ward": "Gate"})
 	there.write(0, line("T-1", "register", `{"name":"Omar","blood_group":"A+"}`))
 	here.write(0, line("T-1", "register", `{"alias":"Unknown girl"}`))

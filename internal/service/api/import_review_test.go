@@ -39,9 +39,13 @@ func TestImportedRecordsThatAreAcceptedHaveStillSeenEachOther(t *testing.T) {
 func TestHeldRecordsCanBeAcceptedInBatchesAsTheyAreListed(t *testing.T) {
 	t.Parallel()
 	s := withHeldTriages(t)
-	for range 2 {
-		first := gjson.Get(s.do(request{path: v1 + "reviews"}).Body.String(), "events.0.id").Str
-		s.act("acceptances", fmt.Sprintf(`{"ids":[%q]}`, first))
+	// The read that follows a confirmed acceptance must show it, with no wait.
+	listed := func(held int) string {
+		return s.expect(request{path: v1 + "reviews"}, 200, fields{"events.#": fmt.Sprint(held)}).Body.String()
 	}
+	for held := 2; held > 0; held-- {
+		s.act("acceptances", fmt.Sprintf(`{"ids":[%q]}`, gjson.Get(listed(held), "events.0.id").Str))
+	}
+	listed(0)
 	s.expectOnlyGreen()
 }
