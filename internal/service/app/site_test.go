@@ -263,10 +263,13 @@ func (s *testSite) truth() clinic.Site {
 			index.Add(must(entity, err))
 		}
 	})
-	return clinic.Site{Author: author, Kin: index.Kin, Staffed: stays.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Read: func(entity event.Entity) (entries []event.Entry, err error) {
+	read := func(entity event.Entity) (entries []event.Entry, err error) {
 		s.do(func(srv *server.Server) { entries, err = srv.Charts()(entity, nil) })
 		return entries, err
-	}}
+	}
+	return clinic.Site{
+		Read: read, Author: author, Kin: index.Kin, Staffed: stays.Among(names.Wards()), Zone: time.Local, Ward: names.Ward, Holdings: names.Holdings(),
+	}
 }
 
 const onScreen = `{"visible":true}`
