@@ -162,3 +162,18 @@ func TestARestartKeepsTheLastContactOfAPhoneThatLeftInARebuild(t *testing.T) {
 		t.Errorf("it left at %s; the status says %s, and the list of unheard phones %s", left, got, unheard[0].SilentSince)
 	}
 }
+
+func TestAFreezeDoesNotEndThePromiseOfHowManyPhonesAreEnough(t *testing.T) {
+	s := sharingSite(t, 6, 0)
+	s.writePages(2)
+	s.write(3)
+	s.settle()
+	before := s.server.Exposure().Promise
+	s.freeze(0)
+	for range 2 {
+		if after := s.server.Exposure().Promise; before.PhonesNeeded == 0 || after.PhonesNeeded != before.PhonesNeeded || after.PhonesCounted != 6 {
+			t.Fatalf("it promised %+v, and now %+v", before, after)
+		}
+		s.run(time.Second)
+	}
+}

@@ -211,7 +211,6 @@ func (s *Server) forget(c *session) {
 	}
 	if h := c.Client; h != nil && h.Session == c {
 		h.Session = nil
-		s.upkeep.syncer.Cut(c)
 		s.setReady(h, false)
 	}
 	s.relay.Closed(c)

@@ -46,6 +46,7 @@ func (s *Server) closeTerm() {
 		h.Counted = false
 		h.Heard = false
 		h.Retry(true)
+		s.upkeep.syncer.Overtaken(h)
 	}
 	for _, c := range s.leaveTerm() {
 		s.welcome(c)

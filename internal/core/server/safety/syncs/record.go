@@ -12,7 +12,7 @@ type Record struct {
 	Covered event.Spans
 	AsOf    int64 // the time that the phone was told it is up to, in Unix milliseconds
 
-	term    event.Term  // between two terms, the phone may have synced with a server that had more
+	term    event.Term  // any later one is this server's own, unless Overtaken has been called
 	held    event.Spans // all that the server had at the time
 	gaps    event.Spans // what the server lacked, or could not read, at the time
 	earlier int         // how many entries of other terms the server had at the time
@@ -47,27 +47,23 @@ func (s *Syncer) Ended(c *clients.Session) {
 	}
 }
 
-// Cut forgets a phone's last sync if its connection has ended in the middle of another, which it may have finished.
-func (s *Syncer) Cut(c *clients.Session) {
-	if s.sessions.Of(c).syncing != nil {
-		s.phones.Of(c.Client).synced = Record{}
-	}
-}
+// Overtaken notes that another server has had the phones. Each may have synced with it, and it may have had more.
+func (s *Syncer) Overtaken(h *clients.Client) { s.phones.Of(h).synced.full = false }
 
 // Complete reports whether a phone with some whole entries has had everything up to the sync. It has not if the sync was
-// lean or of another term, or if gaps that the server had then have since been filled. It is told History.HeldEarlier.
+// lean or has been overtaken, or if gaps that the server had then have since been filled. It is told History.HeldEarlier.
 func (r Record) Complete(h *history.History, whole event.Spans, heldEarlier int) bool {
-	if !r.full || r.term != h.Term() {
+	if !r.full {
 		return false
 	}
 	// The ledger only gains, so the same number of entries are the same entries.
-	if heldEarlier == r.earlier && len(r.gaps.OfTerm(r.term)) == 0 {
+	if r.term == h.Term() && heldEarlier == r.earlier && len(r.gaps.OfTerm(r.term)) == 0 {
 		return true
 	}
-	// The server may not even have known that those of other terms were missing.
+	// The server may not even have known that those of earlier terms were missing.
 	missed := r.gaps
 	for _, span := range h.Extent.Minus(r.held) {
-		if span.Term != r.term {
+		if span.Term < r.term {
 			missed = missed.Union(event.Spans{span})
 		}
 	}

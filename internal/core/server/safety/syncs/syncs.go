@@ -106,8 +106,14 @@ type session struct {
 // New returns a Syncer with nobody waiting.
 func New(cfg Config) *Syncer { return &Syncer{Config: cfg, sections: delivery.Sources{}} }
 
-// Reset forgets a session's sync, at the end of its connection or of the term.
-func (s *Syncer) Reset(c *clients.Session) { s.sessions.Reset(c) }
+// Reset forgets a session's sync, at the end of its connection or of the term. If that was under way, the phone may have
+// finished it, so its last one is forgotten too.
+func (s *Syncer) Reset(c *clients.Session) {
+	if s.sessions.Of(c).syncing != nil {
+		s.phones.Of(c.Client).synced = Record{}
+	}
+	s.sessions.Reset(c)
+}
 
 // Forget drops what is known of a mirror that has left.
 func (s *Syncer) Forget(h *clients.Client) { s.phones.Reset(h) }

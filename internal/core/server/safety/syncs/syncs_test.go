@@ -83,7 +83,7 @@ func TestASyncCountsOnlyOnceThePhoneHasReportedItsEnd(t *testing.T) {
 	}
 	s.Ask(c, &wire.Appetite{Room: 1 << 20})
 	s.Serve(func() bool { return false })
-	s.Cut(c)
+	s.Reset(c)
 	if covered := s.LastSync(c.Client).Covered; len(covered) > 0 {
 		t.Errorf("its last sync is still taken to be %v, though it may have finished another", covered)
 	}
