@@ -8,6 +8,7 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -270,6 +271,32 @@ func TestRevokingATokensNameEndsEveryEarlierTokenAndFlagsItsLaterWrites(t *testi
 	}
 	if flagged := must(s.server.Intruded()); len(flagged) != 1 || flagged[0].ID != written {
 		t.Errorf("%v are flagged", flagged)
+	}
+}
+
+func TestLeaversStayWhileOnlyTheyHoldAnAct(t *testing.T) {
+	s := newShifts(t)
+	check(t, s.server.WriteOffPhone("amal", true))
+	s.syncAll()
+	s.putAway(s.night...)
+	check(t, s.server.RecordToken(roster.Token{Hash: event.Hash{1}, Name: "lab", Revoked: true}))
+	for _, name := range []string{"d1", "d2", "d3"} {
+		check(t, s.server.Retire(name))
+	}
+	released := 0
+	s.passes = func(m wire.Message) bool {
+		if erase, is := m.(*wire.Erase); is && erase.Last {
+			released++
+			return false
+		}
+		return true
+	}
+	if s.run(20 * time.Second); released > 0 {
+		t.Fatal("a leaver was released, and no phone that stays has the revocation")
+	}
+	s.wake(s.night...)
+	if s.run(20 * time.Second); released == 0 {
+		t.Errorf("no leaver is released, with %q pending", s.server.Pending())
 	}
 }
 

@@ -21,7 +21,7 @@ func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans, enteri
 	for i, act := range acts {
 		records[i] = act.Record.Span()
 	}
-	safe := witnesses.Safe(event.SpansOf(records...))
+	safe := witnesses.Staying().Safe(witnesses.Safe(event.SpansOf(records...)))
 	pending := []string{}
 	for _, act := range acts {
 		if safe.Has(act.Record) && d.acceptedAreSafe(act.Change.Review, unsafe, entering) {

@@ -17,6 +17,8 @@ type Witnesses struct {
 	proven   bool                  // the roster is known to reach the founding
 	enrolled int                   // phones that count
 	held     []roster.Vector       // by those of them that this server has met
+	leaving  int                   // how many of the enrolled are retiring
+	staying  []roster.Vector       // held, but for theirs
 	Unproven []roster.Member       // overrides that are not safe yet
 	before   map[event.PhoneID]int // how many that count enrolled before each line
 }
@@ -34,9 +36,23 @@ func CountWitnesses(r *roster.Roster, table *clients.Table, proven bool) Witness
 			continue
 		}
 		w.enrolled++
+		if m.Retiring {
+			w.leaving++
+		}
 		if h := table.Line(m.Line); h != nil && len(h.RosterHeld) > 0 {
 			w.held = append(w.held, h.RosterHeld)
+			if !m.Retiring {
+				w.staying = append(w.staying, h.RosterHeld)
+			}
 		}
+	}
+	return w
+}
+
+// Staying leaves out the phones that are retiring, and will take what they hold away, unless no other is left.
+func (w Witnesses) Staying() Witnesses {
+	if w.leaving < w.enrolled {
+		w.enrolled, w.held, w.leaving = w.enrolled-w.leaving, w.staying, 0
 	}
 	return w
 }
