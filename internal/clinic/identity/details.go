@@ -3,16 +3,19 @@ package identity
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 )
 
-// Details folds a patient's registrations. Its blood group is only the last that was given.
+// Details folds a patient's registrations. Its blood group is only the last that was given. An age and a birth tell
+// of one thing, so the later takes away the other if they cannot both stand. Given together, the age stays, as staff can mend that.
 func (p *Person) Details(chart *stays.Chart) (id Identity) {
 	fields := id.fields()
 	givenBy := map[string]*record.Record{}
+	var agedOn time.Time
 	for _, r := range p.registrations(chart) {
 		before := id
 		id.Update(r)
@@ -24,6 +27,14 @@ func (p *Person) Details(chart *stays.Chart) (id Identity) {
 			default:
 				givenBy[name] = r
 			}
+		}
+		if given := identityIn(r); given.Age != "" && given.Age == id.Age {
+			agedOn = dayOf(r)
+			if gainsays(id.Age, agedOn, id.Born, given.Born == "" && !r.Admits()) {
+				id.Born = ""
+			}
+		} else if given.Born != "" && gainsays(id.Age, agedOn, id.Born, !r.Admits()) {
+			id.Age = ""
 		}
 	}
 	id.Complaint = complaint(chart)
@@ -37,7 +48,7 @@ func withdraws(k record.Knowledge, r, gave *record.Record, value string) bool {
 
 // registrations gives the patient's in the order in which they count, so that the last decides. Those of a wristband that has
 // a name come after those of an unknown patient, whose age was a guess. Then this stay's come after earlier ones', and
-// then the surviving wristband's after a duplicate's.
+// then the surviving wristband's after a duplicate's. A backdated change comes after all that its author had seen.
 func (p *Person) registrations(chart *stays.Chart) record.History {
 	all := chart.InCareOrder(p.Of(record.KindRegister))
 	named := map[string]bool{}
@@ -56,7 +67,7 @@ func (p *Person) registrations(chart *stays.Chart) record.History {
 		}
 		ranks[rank] = append(ranks[rank], r)
 	}
-	return slices.Concat(ranks[:]...)
+	return chart.AsMended(slices.Concat(ranks[:]...))
 }
 
 func complaintOf(r *record.Record) string { return r.Field("complaint") }
@@ -65,7 +76,7 @@ func complaintOf(r *record.Record) string { return r.Field("complaint") }
 func complaint(chart *stays.Chart) string {
 	var standing record.History
 	met := map[string]bool{}
-	for _, r := range slices.Backward(chart.Last().Landmarks.Of(record.KindRegister)) {
+	for _, r := range slices.Backward(chart.Last().Ticking.Of(record.KindRegister)) {
 		if met[r.Band()] || complaintOf(r) == "" && !r.Clears("complaint") {
 			continue
 		}
