@@ -26,7 +26,9 @@ These were weighed by argument, and only the last was built.
 | Always the safer | No. Most subjects have no safer value: two tables of drugs, two wards. And an operator who makes a phone a carer's on the replacement would see that undone by an older act, which is S17 again. |
 | The later by the clocks, and the safer if they cannot tell | Chosen. It is what one server would have done. |
 
-A time counts only if two clocks agreed on it. Two servers can still differ by minutes, so the wrong act can stand. That is why the loser is always listed, whichever it is.
+A time counts only if two clocks agreed on it. At first only phones could be the second clock, and one of 28 random histories failed, with an older act standing as the safer. Its records were not kept, but reruns showed that acts were undated when a spare had just taken over, before any phone had reported. Recent stamps on the disk now count too. On a site that has been idle for two minutes, such an act is still undated.
+
+Two servers can still differ by minutes, so the wrong act can stand. That is why the loser is always listed, whichever it is.
 Where a mistake would let a thief in, the clocks are not enough. A phone or token escapes the revocation of its name only if its server knew of that, or it is later by both term and time, or by over five minutes.
 
 Three acts are not simply the later word.

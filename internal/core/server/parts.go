@@ -221,6 +221,7 @@ func (s *Server) loadTime() {
 	for _, it := range s.history.Runs.Items() {
 		s.noteStamped(it.Span.Last(), it.Time)
 	}
+	s.clock.NoteLoaded()
 }
 
 func (s *Server) loadAir() {

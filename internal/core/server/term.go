@@ -155,7 +155,7 @@ func (s *Server) rosterChanged() {
 
 // record adds a change to the roster. Every record but a term's opening comes this way.
 func (s *Server) record(change roster.Change) error {
-	err := s.terms.Record(s.roster.Dated(change, s.clock.Agreed()), s.makeRoom)
+	err := s.terms.Record(s.roster.Dated(change, s.clock.Confirmed()), s.makeRoom)
 	if err == nil && change.AskedFor() {
 		s.LogAct(s.members.desk.Describe(change))
 	}

@@ -29,8 +29,8 @@ func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
 
 // askedBefore dates an act that has waited. It is nil, which stands for now, if the clocks cannot be believed.
 func (s *Server) askedBefore(ago time.Duration) *roster.Asked {
-	at := s.clock.Agreed() - ago.Milliseconds()
-	if s.clock.Agreed() == 0 || ago < 0 || at < s.clock.Founded() {
+	at := s.clock.Confirmed() - ago.Milliseconds()
+	if s.clock.Confirmed() == 0 || ago < 0 || at < s.clock.Founded() {
 		return nil
 	}
 	return &roster.Asked{Time: at}

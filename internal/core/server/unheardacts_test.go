@@ -133,6 +133,20 @@ func TestWithTwoLeadersTheLaterActStandsThoughItsTermIsOlder(t *testing.T) {
 	}
 }
 
+func TestAnActIsDatedThoughNoPhoneHasReportedToItsServerYet(t *testing.T) {
+	s, c := newShifts(t), choices["role"]
+	s.restart()
+	s.run(15 * time.Second)
+	check(t, c.choose(s.server, true))
+	s.wake(s.day...)
+	s.replace()
+	s.wake(s.night...)
+	s.run(5 * time.Second)
+	check(t, c.choose(s.server, false))
+	s.dayReturns()
+	s.expectChoice(c, false)
+}
+
 func TestActsMadeInTurnDoNotClash(t *testing.T) {
 	s := newShifts(t)
 	for _, second := range []bool{true, true, false, true} {

@@ -28,6 +28,7 @@ type Clock struct {
 
 	founded int64     // when the site's kit was made
 	floor   clock.Now // the latest time that the site is known to have reached, and when that was learnt
+	stored  clock.Now // the floor as the server found it on its disk
 }
 
 // NewClock starts the clock of a site whose kit was made at a time in Unix seconds.
@@ -93,6 +94,18 @@ func (c *Clock) Agreed() int64 {
 		return 0
 	}
 	return c.Now.Wall
+}
+
+// NoteLoaded follows the times that the server has found on its disk.
+func (c *Clock) NoteLoaded() { c.stored = c.floor }
+
+// Confirmed is Agreed, but before any phone has voted, recent stamps on the disk may stand for the second clock. That is so
+// on a spare that has just taken over.
+func (c *Clock) Confirmed() int64 {
+	if distance(c.Now.Wall, c.stored.Wall+(c.Now.Mono-c.stored.Mono).Milliseconds()) <= agree {
+		return c.Now.Wall
+	}
+	return c.Agreed()
 }
 
 // Reached notes a time that some server of the site has stamped.
