@@ -33,7 +33,7 @@ func (d doubt) ofRow() string {
 
 var columns = []string{
 	"position", "id", "time", "author", "type", "key", "also", "kind", "text", "struck", "body", "standing", "at", "by", "recorder",
-	"patient", "unit", "file",
+	"patient", "unit", "file", endColumn,
 }
 
 // writeCSV gives one row to an event. Every row has the standing, so that no selection of rows loses it.
@@ -42,9 +42,6 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		amendments, err := site.Amendments(entity)
 		return &notes{Amendments: amendments}, err
 	})
-	if _, err := w.Write(appendRow([]byte(byteOrderMark), columns...)); err != nil {
-		return err
-	}
 	row := func(b []byte, e *event.Entry, r *record.Record, chart *notes) []byte {
 		var also []string
 		for _, entity := range e.Entities[1:] {
@@ -58,7 +55,7 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
 			instant(drugs.At(r)), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
-			file.name,
+			file.name, "",
 		)
 	}
 	encode := func(b []byte, e *event.Entry) []byte {
@@ -66,9 +63,11 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		r.Closely(func() { b = row(b, e, r, chart) })
 		return b
 	}
-	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
-		_, err := charts.prepare(entries)
-		return encode, err
+	return writeMarkedTable(w, columns, func(rows io.Writer) error {
+		return writeAll(rows, src, func(entries []*event.Entry) (encoder, error) {
+			_, err := charts.prepare(entries)
+			return encode, err
+		})
 	})
 }
 

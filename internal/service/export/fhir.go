@@ -30,7 +30,7 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 	entities := entityMapper{now: standing.At, written: map[event.Entity]bool{}}
 	charts := newGuide(src, nil, entities.fold)
 	charts.standIn = entities.standIn
-	return writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
+	err := writeAll(w, src, func(entries []*event.Entry) (encoder, error) {
 		heads, err := charts.prepare(entries)
 		return func(lines []byte, e *event.Entry) []byte {
 			r, chart := charts.record(e)
@@ -48,7 +48,16 @@ func writeFHIR(w io.Writer, src Source, standing Standing) error {
 			return encode(encode(lines, meta, heads[e]...), meta, resources...)
 		}, err
 	})
+	if err == nil {
+		_, err = w.Write(encode(nil, sure, endOutcome))
+	}
+	return err
 }
+
+// endOutcome is the last resource, by which a reader knows that none was cut off.
+var endOutcome = resource("OperationOutcome", "end", object{{"issue", list{
+	object{{"severity", "information"}, {"code", "informational"}, {"details", concept("This is the end of the export.")}},
+}}})
 
 func outcome(standing Standing) object {
 	severity := "warning"

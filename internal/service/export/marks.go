@@ -57,3 +57,38 @@ func (m *Marker) End() error {
 func withField(line []byte, name string, value any) []byte {
 	return fmt.Appendf(nil, "%s,%q:%v}\n", bytes.TrimSuffix(line, []byte("}\n")), name, value)
 }
+
+// endColumn is the last of a CSV export. It is empty but in the last row, so a file with no such row was cut short.
+const endColumn = "end"
+
+// writeMarkedTable writes a heading, and then whole rows whose last cells are empty. It fills the last of those if nothing has failed.
+func writeMarkedTable(w io.Writer, columns []string, writeRows func(io.Writer) error) error {
+	if _, err := w.Write(appendRow([]byte(byteOrderMark), columns...)); err != nil {
+		return err
+	}
+	rows := &openRow{out: w}
+	if err := writeRows(rows); err != nil || !rows.open {
+		return err
+	}
+	_, err := io.WriteString(w, "last row\n")
+	return err
+}
+
+// An openRow keeps back the line feed of the latest row.
+type openRow struct {
+	out  io.Writer
+	open bool
+}
+
+func (r *openRow) Write(rows []byte) (n int, err error) {
+	if len(rows) == 0 {
+		return 0, nil
+	}
+	if r.open {
+		_, err = io.WriteString(r.out, "\n")
+	}
+	if r.open = true; err == nil {
+		_, err = r.out.Write(rows[:len(rows)-1])
+	}
+	return len(rows), err
+}
