@@ -18,6 +18,7 @@ import (
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/referral"
 )
 
 // mostLinesAbridged is the longest end of a timeline that is worth reading without the rest.
@@ -362,6 +363,9 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	if err := a.judgeBags(ctx, c, read); err != nil {
 		return err
+	}
+	if c.Patient != nil && c.Lacks == phrase.Say("lacks.nothing") && referral.CameIncomplete(c.Patient) {
+		c.Lacks = phrase.Say("lacks.referral")
 	}
 	if st.State == server.Rebuilding && c.Early == nil {
 		return a.hurry(ctx, c, read)

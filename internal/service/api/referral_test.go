@@ -48,6 +48,12 @@ func TestAChartWithPartOfAReferralGivesNoAllClear(t *testing.T) {
 	s.expect(chart, http.StatusOK, fields{"partial": "false", "patient.alerts.#": "0"})
 }
 
+func TestAChartRepeatsThatItsReferralWasSentIncomplete(t *testing.T) {
+	s := newSite(t, 3, server.Config{})
+	s.write(0, line("P-1", "register", `{"name":"Omar","admit":true}`), line("P-1", "referral_received", `{"complete":false,"lacks":["records"]}`))
+	s.await(v1+"charts/patient/P-1", fields{"lacks": "the referral may be incomplete"})
+}
+
 func TestARebuildingServerDoesNotDenyAPatientWhoIsToBeReferred(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})

@@ -30,13 +30,19 @@ type Offer struct {
 	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
+// CameIncomplete reports whether a patient in care came with a file that its sender could not call complete.
+func CameIncomplete(p *clinic.Patient) bool {
+	cover := p.LastStay.Records.Covers().Last()
+	return cover != nil && p.Discharged == "" && cover.Field("complete") != "true"
+}
+
 // ReceivedBy gives nil unless the patient came with a referral, and has not left.
 func ReceivedBy(p *clinic.Patient) *Received {
 	cover := p.LastStay.Records.Covers().Last()
 	if cover == nil || p.Discharged != "" {
 		return nil
 	}
-	received := &Received{Text: clinic.Describe(cover), Complete: cover.Field("complete") == "true", Offers: []Offer{}}
+	received := &Received{Text: clinic.Describe(cover), Complete: !CameIncomplete(p), Offers: []Offer{}}
 	for _, offer := range p.Offers {
 		body, text := Line{Kind: record.KindOrder, Body: offer.Order.Body}.allowedFields(), offerInWords(offer.Order, cover.Zone)
 		if offer.Course != offer.Origin {
