@@ -58,7 +58,7 @@ func (s *Server) tendHolders() {
 // awaitForHolders returns those of some positions that are not yet safe, and has them copied until they are. Their authors,
 // who would otherwise be waiting for that, may be gone.
 func (s *Server) awaitForHolders(set event.Spans) (unsafe event.Spans) {
-	unsafe = s.Unsafe(set.Minus(s.roster.Archived()))
+	unsafe = s.upkeep.shares.MustStay(set)
 	if unawaited := unsafe.Minus(s.writes.replicator.Unsafe()); len(unawaited) > 0 && !s.awaitingReports() {
 		s.writes.replicator.AwaitOutside(unawaited)
 	}

@@ -33,7 +33,7 @@ func (s *Server) salvage() {
 // settleSalvaged ends the wait for the excluded entries whose events are safe in the history. After a close nothing
 // becomes safe, and the archive stands in.
 func (s *Server) settleSalvaged() {
-	unsafe := func(set event.Spans) event.Spans { return s.Unsafe(set.Minus(s.roster.Archived())) }
+	unsafe := s.upkeep.shares.MustStay
 	if salvaged := s.rebuild.salvager.TakeSalvaged(unsafe); len(salvaged) > 0 {
 		_ = s.announce(roster.Change{Salvaged: salvaged}) // the term is open, so it cannot fail
 	}

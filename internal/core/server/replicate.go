@@ -65,9 +65,7 @@ func (s *Server) recopy() {
 
 // mend counts the copies of all that is not excused, and has more made where they are too few.
 func (s *Server) mend(excused, sound event.Spans, shares *shareplan.Tally) {
-	if s.roster.Closed() { // the phones are meant to erase that
-		excused = excused.Union(s.roster.Archived())
-	}
+	excused = excused.Union(s.roster.Archived()) // the phones are meant to erase that
 	copies, send := s.writes.recopier.Count(replication.Census{Excused: excused, ReliedOn: s.upkeep.accounts.ReliedOn, Early: s.awaitingReports()})
 	if !send {
 		return
@@ -113,9 +111,7 @@ func (s *Server) waitingForCopies() int {
 	if len(s.upkeep.large.CrowdedOut()) > 0 {
 		waiting = waiting.Union(s.upkeep.large.CrowdedOut())
 	}
-	if s.roster.Closed() { // the phones are meant to erase that
-		waiting = waiting.Minus(s.roster.Archived())
-	}
+	waiting = waiting.Minus(s.roster.Archived()) // the phones are meant to erase that
 	if s.writes.recopier.Thin() == 0 || s.writes.recopier.Early() || s.clients.Uncounted() > 0 {
 		return waiting.Len()
 	}

@@ -16,7 +16,8 @@ func (s *Server) releaseLeavers() {
 	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
-	archived := s.roster.Archived().Union(s.roster.Salvaged()).Union(s.upkeep.large.Elsewhere()) // these need no other phone
+	elsewhere := s.upkeep.large.Elsewhere()
+	excused := s.roster.Archived().Union(s.roster.Salvaged()).Union(elsewhere) // their authors get no receipts for these
 	type release struct {
 		to    *session
 		erase *wire.Erase
@@ -24,7 +25,7 @@ func (s *Server) releaseLeavers() {
 	var releases []release
 	for c := range s.clients.Online {
 		h := c.Client
-		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(archived)) > 0 || s.working() {
+		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(excused)) > 0 || s.working() {
 			continue
 		}
 		// The phone holds the roster too, which only matters while others are to stay.
@@ -37,22 +38,9 @@ func (s *Server) releaseLeavers() {
 		if s.awaitsSnapshot(h) {
 			continue
 		}
-		bodies := h.Holdings.Whole.Union(h.Holdings.Sliced).Union(h.Shares.Spans())
-		held := h.Holdings.Index.Union(bodies)
-		// The index of an entry that has been given up for lost can never be safe, and must not keep the phone for ever.
-		// But a phone with only a page's essentials may have brought some of those entries back.
-		writtenOff := s.roster.WrittenOff()
-		broughtBack := s.ledger.Held(writtenOff.Intersect(h.Holdings.Essential.Union(bodies)))
-		// Where it keeps the server's own remnants, a slice is no sign of other bodies.
-		bodies = bodies.Minus(s.history.InRemnants(h.Remnants).Minus(h.Holdings.Whole).Minus(h.Shares.Spans()))
-		givenUp := writtenOff
-		if s.roster.Closed() { // the phone checks its slices against the archive
-			bodies = h.Holdings.Whole.Union(s.awaitScraps(c))
-			givenUp = givenUp.Union(s.history.Void.Minus(h.Holdings.Index)) // it has those only as shares
-			s.ParkSymbols()
-		}
-		hopeless := givenUp.Minus(bodies).Minus(broughtBack)
-		if len(s.Unsafe(held.Minus(hopeless).Minus(archived).Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
+		held := h.Holdings.Index.Union(h.Holdings.Whole).Union(h.Holdings.Sliced).Union(h.Shares.Spans())
+		needed := held.Minus(s.hopeless(c)).Minus(elsewhere)
+		if len(s.upkeep.shares.MustStay(needed.Minus(s.upkeep.accounts.OnlyNames(h)))) == 0 {
 			releases = append(releases, release{c, &wire.Erase{Release: held, Last: true, Reported: h.Holdings}})
 		}
 	}
@@ -62,6 +50,24 @@ func (s *Server) releaseLeavers() {
 			s.send(r.to, r.erase)
 		}
 	}
+}
+
+// hopeless is the positions that have been given up for lost, and of which a leaver has nothing that the server has not taken.
+// They can never be safe, and must not keep the phone for ever.
+func (s *Server) hopeless(c *session) event.Spans {
+	h := c.Client
+	givenUp := s.roster.WrittenOff()
+	// A phone with only a page's essentials, a slice or a share may have brought some of those entries back.
+	parts := h.Holdings.Essential.Union(h.Holdings.Whole).Union(h.Holdings.Sliced).Union(h.Shares.Spans())
+	broughtBack := s.ledger.Held(givenUp.Intersect(parts))
+	untaken := h.Holdings.Whole.Union(s.awaitScraps(c))
+	s.ParkSymbols()
+	if s.roster.Closed() { // the phone checks its slices against the archive
+		givenUp = givenUp.Union(s.history.Void.Minus(h.Holdings.Index)) // it has those only as shares
+	} else { // where it keeps the server's own remnants, a slice is no sign of other bodies
+		untaken = untaken.Union(h.Holdings.Sliced.Minus(s.history.InRemnants(h.Remnants)))
+	}
+	return givenUp.Minus(untaken).Minus(broughtBack)
 }
 
 // mustStay reports whether a device has erased itself, and too few phones know of that. It deletes its key once it is

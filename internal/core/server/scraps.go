@@ -9,11 +9,14 @@ import (
 )
 
 // Scraps are a phone's symbols of written-off positions that this server lacks. A rebuild fetches only those that it could use
-// now. At a mission's close the server takes the rest, so that a phone which was thought lost can still complete them.
+// now. The server takes the rest from a phone that retires, so that a phone which was thought lost can still complete them.
 
-// keepsScraps reports whether phones may leave theirs with this server. Symbols pass to no other, and decode only
-// together, so that is one server: the first to have closed the mission, of those that are not revoked.
+// keepsScraps reports whether phones may leave theirs with this server. Symbols decode only together, so at a mission's close,
+// when every phone leaves, that is one server: the first to have closed the mission, of those that are not revoked.
 func (s *Server) keepsScraps() bool {
+	if !s.roster.Closed() {
+		return true
+	}
 	for _, act := range s.roster.Acts() {
 		if closer, _ := s.roster.ServerOf(act.Record.Term); act.Change.Close != nil && !s.roster.ServerRevoked(closer) {
 			return closer == s.Key()

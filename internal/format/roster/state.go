@@ -44,6 +44,7 @@ type state struct {
 	givenUp     event.Spans
 	closed      bool
 	archived    event.Spans
+	wasArchived event.Spans
 	salvaged    event.Spans
 	admitted    event.Spans
 	traces      []RecordedTrace
@@ -123,7 +124,7 @@ func (r *Roster) applyValid(at event.Position, c Change) {
 	case c.Open != nil:
 		r.opened = c.Open.Time
 	case c.Enrol != nil:
-		r.closed = false
+		r.closed, r.archived = false, nil
 		id := IDOf(c.Enrol.Key)
 		r.admit(Member{
 			Line: id, Phone: id, Name: c.Enrol.Name, Ward: c.Enrol.Ward, FirstWard: c.Enrol.Ward, Key: c.Enrol.Key,
@@ -256,6 +257,7 @@ func (r *Roster) revoke(at event.Position, c Change, held bool) (changed bool) {
 func (r *Roster) close(c Closing) {
 	r.closed = true
 	r.archived = r.archived.Union(c.Archived)
+	r.wasArchived = r.wasArchived.Union(c.Archived)
 	for i := range r.members {
 		if m := &r.members[i]; m.Line == m.Phone && !m.Revoked {
 			m.Retiring = true
@@ -343,8 +345,12 @@ func (r *Roster) Reached() event.Spans { return r.reached }
 // Closed reports whether the mission has been closed, and no phone has been enrolled since.
 func (r *Roster) Closed() bool { return r.closed }
 
-// Archived is the positions that are in the checked archives of a closed mission.
+// Archived is the positions for which a closed mission's checked archives stand in for the phones' copies. It is empty
+// once the mission has been opened again, since no server can be rebuilt from an archive.
 func (r *Roster) Archived() event.Spans { return r.archived }
+
+// OnceArchived is Archived, with the positions that were archived before the mission was opened again.
+func (r *Roster) OnceArchived() event.Spans { return r.wasArchived }
 
 // Opened is when the highest term was opened, in Unix seconds.
 func (r *Roster) Opened() int64 { return r.opened }

@@ -27,17 +27,16 @@ func (w *World) atRest() (kept allKept, err error) {
 }
 
 // retired checks that no phone is still retiring. One that names missing entries rightly waits until the operator has
-// written those off, and one with shares of them for ever, since a late phone could make those enough. One with runs that
-// a revocation excludes, or with copies that await review, waits until the operator has accepted their events.
+// written those off. One with runs that a revocation excludes, or with copies that await review, waits until the operator
+// has accepted their events.
 func (w *World) retired() error {
 	chief, err := w.operate()
 	if err != nil || w.noCustody && w.choosy || w.hasForgottenTerm(chief) {
 		return err // nothing makes such phones keep a copy, and none would take those entries
 	}
 	for _, d := range w.members(chief) {
-		coded := d.app.engine.Shares().Holdings().Spans()
 		own := cmp.Or(d.app.engine.Status().Self.Line, d.id) // a copy does not retire with its original
-		if m, _ := chief.core.Roster().Member(own); !m.Retiring || chief.core.CountHeld(coded) < coded.Len() {
+		if m, _ := chief.core.Roster().Member(own); !m.Retiring {
 			continue
 		}
 		if chief.committed().Status().State == server.Gaps {

@@ -46,7 +46,7 @@
 //   - `wait 2s`.
 //   - `faults_end`: Ends every fault, and waits for every outbox to be stamped.
 //   - `expect SERVER`: `state`, `events`, `positions`, `missing`, `unnamed`, `unheard`, `except`, `review`, `term`, `lines`,
-//     `listed`, `spare`, `phones_needed`, `waiting_for_phones`, `coded`, `hubs`, `from_holders`, `admitted` (void positions that are back); `within`.
+//     `listed`, `spare`, `phones_needed`, `waiting_for_phones`, `coded`, `hubs`, `retired`, `from_holders`, `admitted` (void positions that are back); `within`.
 //   - `expect PHONES`: `local`, `stamped`, `copied`, `carried`, `locked`, `spread`, `locked_spread`, `seen` (colleagues' writes shown), `silent` (other
 //     phones unheard), `converted`, `readable` (entries held whole); `within`.
 //   - `write PHONES`: `n`, `bytes`, `patient`.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lifeboat/internal/harness/drill/scenario"
+	"lifeboat/internal/core/server"
 	"lifeboat/internal/harness/sim/check"
 )
 
@@ -69,9 +70,19 @@ func (w *World) factsOf(subject string) (map[string]any, error) {
 		"term": w.termCount(m.leader.core.Term()), "lines": len(status.Phones), "listed": len(check.Unwrapped(history)),
 		"counted": m.leader.core.Snapshot().Counted().Len(), "checkpoint": verdict, "signed_for": earlier.Events,
 		"pending": len(status.Pending), "stale": status.Stale, "from_holders": status.FromHolders, "hubs": m.leader.committed().Exposure().Hubs,
+		"retired":       countRetired(status),
 		"admitted":      m.leader.core.Roster().Admitted().Len(),
 		"kit":           w.nameOfKit(m.leader.core.Roster().Kit()),
 		"copied_locked": copiedLocked(status),
 		"held_acts":     status.HeldActs, "coded": w.Coded() > 0, "phones_needed": m.leader.committed().Exposure().PhonesNeeded, "waiting_for_phones": status.WaitingForPhones,
 	}, errors.Join(err, errHistory)
+}
+
+func countRetired(status server.Status) (n int) {
+	for _, p := range status.Phones {
+		if p.Retired {
+			n++
+		}
+	}
+	return n
 }

@@ -123,7 +123,7 @@ var mutants = []struct {
 	{"a phone does not find its forged copy", check.ErrLost, []edit{{"core/phone/scrub.go", "err != nil || !known", "err != nil || !known || true"}}},
 	{"a leaver erases what is not safe without it", check.ErrLost, []edit{{"core/server/retire.go", "s.upkeep.accounts.OnlyNames(h)))) == 0", "s.upkeep.accounts.OnlyNames(h)))) >= 0"}}},
 	{"closing: what the archive lacks is erased too", check.ErrLost, []edit{
-		{"core/server/retire.go", "hopeless := givenUp.", "if s.roster.Closed() {\narchived = archived.Union(held)\n}\nhopeless := givenUp."},
+		{"core/server/retire.go", "needed := held.", "if s.roster.Closed() {\nelsewhere = elsewhere.Union(held)\n}\nneeded := held."},
 	}},
 	{"lists: a new entry is not counted", check.ErrHidden, []edit{{"format/census/taker.go", "c.tally = c.tally.With(Tally{Held: event.Spans{Number(e, entity).Span()}})", ""}}},
 	{"lists: an old one passes for fresh", check.ErrHidden, []edit{{"core/server/reading/lists/lists.go", "if a.version > l.basis.version {", "if false {"}}},

@@ -88,7 +88,7 @@ func Open(members *roster.Roster, runs *runstore.Store, fileCache store.FileCach
 // NoteRoster has the extent take in what the roster says is archived, admitted, lost or vouched for. Once the phones that had any
 // of that have gone, nothing else tells a server that it existed.
 func (h *History) NoteRoster() {
-	h.ExtendOnClaim(h.Roster.Archived().Union(h.Roster.Admitted()).Union(h.recorded()))
+	h.ExtendOnClaim(h.Roster.OnceArchived().Union(h.Roster.Admitted()).Union(h.recorded()))
 }
 
 // recorded is the positions that a sound server has found missing, or has vouched for.

@@ -78,7 +78,7 @@ func StandingOf(h *history.History, e Evidence) Standing {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries, written off", writtenOff))
 	}
 	st.Except = append(st.Except, st.Pictures.exceptions()...)
-	archived := h.Roster.Archived().Intersect(h.Extent)
+	archived := h.Roster.OnceArchived().Intersect(h.Extent)
 	if erased := archived.Len() - h.Ledger.CountHeld(archived); erased > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries that are in the mission's archive; the phones were told to erase them", erased))
 	}

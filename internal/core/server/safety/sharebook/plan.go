@@ -92,6 +92,13 @@ func (s *Shares) Unsafe(set event.Spans) event.Spans {
 	return s.replicator.ShortOfCopies(set).Minus(s.accounts.SafeInShares(set))
 }
 
+// MustStay is those of some positions whose copies a phone that is leaving, revoked or carrying them may not erase yet.
+// The others are safe on other phones, or were void and have been salvaged, or are in the archive of a mission that is closed.
+func (s *Shares) MustStay(set event.Spans) event.Spans {
+	known := s.accounts.history.Roster
+	return s.Unsafe(set.Minus(known.Archived()).Minus(known.Salvaged()))
+}
+
 // ReleaseRevoked releases a revoked phone from all that is safe without it, and returns the message that says so. It is nil
 // if that is nothing new, or if the phone has runs that a server's revocation excludes, which must be fetched first.
 func (s *Shares) ReleaseRevoked(c *clients.Session) *wire.Erase {
@@ -102,7 +109,7 @@ func (s *Shares) ReleaseRevoked(c *clients.Session) *wire.Erase {
 	if len(history.Void.Intersect(h.Holdings.Index).Minus(salvaged)) > 0 || len(held.Minus(c.Released)) == 0 {
 		return nil
 	}
-	safe := held.Minus(s.Unsafe(held.Minus(history.Roster.Archived()).Minus(salvaged).Minus(s.accounts.OnlyNames(h))))
+	safe := held.Minus(s.MustStay(held.Minus(s.accounts.OnlyNames(h))))
 	if len(safe.Minus(c.Released)) == 0 {
 		return nil
 	}
