@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -21,6 +22,7 @@ import (
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/service/app/native"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -118,7 +120,7 @@ func (o phoneRunOptions) run(cmd *cobra.Command) (err error) {
 	}
 	defer func() {
 		if closed := st.Close(); errors.Is(err, errRetired) {
-			if err = folder.ErasePhone(folder.KeyFilesOf(o.dir), o.dir); err == nil {
+			if err = native.Erase(o.dir, newLog(cmd)); err == nil {
 				cmd.PrintErrln("This phone has been retired, and has erased itself.") // standard output has only JSON lines
 			}
 		} else {
@@ -182,7 +184,9 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st *folde
 		if err := takeAgreement(cmd.Context(), o.dir, host); err != nil {
 			log.Error("cannot agree to the new kit", "error", err)
 		}
+		o.dropCharts(host, log)
 	}
+	o.dropCharts(host, log)
 	ctx, cancel := context.WithTimeout(context.Background(), lastFlush)
 	defer cancel()
 	defer desk.Finish(ctx)
@@ -190,6 +194,16 @@ func (o phoneRunOptions) host(cmd *cobra.Command, engine *phone.Phone, st *folde
 		return errRetired
 	}
 	return host.Flush(ctx)
+}
+
+// dropCharts erases those that the app has left in the folder, once the phone may no longer show any.
+func (o phoneRunOptions) dropCharts(host *phonehost.Host, log *slog.Logger) {
+	if self := host.Status().Self; !self.Revoked && self.Role.Reads() {
+		return
+	}
+	if err := folder.EraseCharts(o.dir); err != nil {
+		log.Error("cannot erase the app's charts", "error", err)
+	}
 }
 
 func (o phoneRunOptions) discover(engine *phone.Phone) func(context.Context) []string {

@@ -1,4 +1,4 @@
-//go:build !windows
+//go:build unix
 
 package durable
 
@@ -18,4 +18,19 @@ func SyncDir(dir string) error {
 		err = nil // the file system has no such call, as with a virtual machine's shared folder
 	}
 	return errors.Join(err, f.Close())
+}
+
+// lockFolder holds a folder until the result is closed. That is nil on a file system that cannot lock one, such as NFS.
+func lockFolder(dir string) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	switch err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+	case err == nil:
+		return f, nil
+	case errors.Is(err, syscall.EWOULDBLOCK):
+		return nil, errors.Join(ErrLocked, f.Close())
+	}
+	return nil, f.Close()
 }

@@ -1,7 +1,7 @@
 // Package folder knows what is in the data folder of a server or a phone.
 //
 //	server:  identity  store/  shelf/  summaries/  new (until the site's first term)  control (while it runs)
-//	phone:   phone/  port
+//	phone:   phone/  port  charts/ (if the app has run)
 //
 // Its invariants:
 //  1. Every record is encrypted before it is written, under a key that is durable or can be derived again.
@@ -36,6 +36,8 @@
 //   - `kit-checked`, `control`: The kit's last check, and how commands reach the running server. If it is lost: Made again.
 //   - `phone/`: A phone's key, roster, runs, shares and unsent writes; and the key that encrypts them, in `key-a` and `key-b`.
 //     If it is lost: The phone counts as lost.
+//   - `charts/`: The app's chart cache, under a key of its own. It is erased with `phone/`, and whenever that is found empty.
+//     If it is lost: Made again.
 //
 // Records, caches and scratch files are encrypted. Files are readable by their owner alone.
 //

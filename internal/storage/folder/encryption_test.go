@@ -127,7 +127,7 @@ func TestErasingOverwritesTheKey(t *testing.T) {
 	for _, file := range must(os.ReadDir(filepath.Join(dir, phoneDir))) {
 		storetest.Must(t, os.Link(filepath.Join(dir, phoneDir, file.Name()), filepath.Join(freeSpace, file.Name())))
 	}
-	storetest.Must(t, ErasePhone(KeyFilesOf(dir), dir))
+	storetest.Must(t, ErasePhone(dir))
 	if left := append(filesWith(freeSpace, key[:]), filesWith(freeSpace, note)...); left != nil || IsPhone(dir) {
 		t.Errorf("erasing left %v", left)
 	}

@@ -4,11 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 
-	"lifeboat/internal/storage/durable"
 	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -26,6 +23,11 @@ func OpenPhoneWith(keys KeyStore, dir string, options diskstore.Options) (*Store
 	beneath, err := openFiles(filepath.Join(dir, phoneDir), options)
 	if err != nil {
 		return nil, explainLock(err, dir, "phone")
+	}
+	if !options.ReadOnly && len(beneath.List())+len(beneath.Damage()) == 0 {
+		if err := EraseCharts(dir); err != nil { // they are an earlier enrolment's, and would pass for the next one's
+			return nil, errors.Join(err, beneath.Close())
+		}
 	}
 	st, err := decryptPhone(beneath, keys, !options.ReadOnly)
 	if errors.Is(err, ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey) {
@@ -64,17 +66,4 @@ func decryptPhone(beneath *diskstore.Store, keys KeyStore, owner bool) (*Store, 
 		return err
 	})
 	return st, nil
-}
-
-// ErasePhone deletes the store of a phone that has retired, and destroys its key. The key goes last, so that a power cut
-// never leaves records that the phone cannot open to erase again.
-func ErasePhone(keys KeyStore, dir string) error {
-	path := filepath.Join(dir, phoneDir)
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), "key-") {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
-		}
-	}
-	return errors.Join(err, durable.SyncDir(path), keys.Destroy(), os.RemoveAll(path), os.RemoveAll(filepath.Join(dir, portFile)))
 }

@@ -2,8 +2,6 @@ package native
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/storage/folder"
@@ -14,8 +12,6 @@ import (
 )
 
 // This file has the chart cache's store.
-
-func (s *site) chartsDir() string { return filepath.Join(s.dir, "charts") }
 
 // openCharts gives the Cache and the Shred of an app.Config. A store that cannot be opened is kept for a later start,
 // since it may have colleagues' records that are nowhere else.
@@ -33,7 +29,8 @@ func (s *site) openCharts() (_ store.Store, shred func() error) {
 }
 
 func (s *site) tryCharts() (*atomicstore.Store, error) {
-	charts, err := folder.OpenPhoneWith(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir(), diskstore.Options{})
+	dir := folder.ChartsOf(s.dir)
+	charts, err := folder.OpenPhoneWith(keysOf(dir, s.cfg.Shell), dir, diskstore.Options{})
 	if errors.Is(err, folder.ErrNoKey) || errors.Is(err, cryptstore.ErrWrongKey) {
 		s.cfg.Log.Warn("the chart cache has lost its key, and is made again", "error", err)
 		return nil, errors.Join(err, s.eraseCharts())
@@ -55,9 +52,4 @@ func (s *site) closeCharts() error {
 	return s.charts.Close()
 }
 
-func (s *site) eraseCharts() error {
-	if entries, err := os.ReadDir(s.chartsDir()); errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0 {
-		return nil
-	}
-	return folder.ErasePhone(keysOf(s.chartsDir(), s.cfg.Shell), s.chartsDir())
-}
+func (s *site) eraseCharts() error { return folder.EraseCharts(s.dir) }

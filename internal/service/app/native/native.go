@@ -123,7 +123,7 @@ func (p *Phone) erase(s *site) error {
 	if !s.retired.Load() {
 		return errors.New("only a phone that has retired erases itself")
 	}
-	err := errors.Join(p.closeSite(), s.erase(), p.settings.forgetSite())
+	err := errors.Join(p.closeSite(), eraseSite(s.dir, p.settings, p.settings.store()))
 	if p.openSite(); p.site != nil && err == nil {
 		p.site.replacesRetired.Store(true)
 		p.cfg.Log.Info("this phone has retired, and has erased its records")

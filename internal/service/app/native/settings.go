@@ -102,13 +102,15 @@ func (s *settings) change(changes []byte) error {
 	return nil
 }
 
-// forgetSite drops all that is remembered of the current site, as web/app/sites.js does if a screen is open.
-func (s *settings) forgetSite() error {
+// forgetSite drops all that is remembered of the site with a store, as web/app/sites.js does if a screen is open.
+func (s *settings) forgetSite(store string) error {
 	if sites, listed := s.values["sites"].(map[string]any); listed {
-		delete(sites, s.store())
+		delete(sites, store)
 	}
-	for _, name := range []string{"carer", "carers", "alwaysOn"} {
-		delete(s.values, name)
+	if store == s.store() {
+		for _, name := range []string{"carer", "carers", "alwaysOn"} {
+			delete(s.values, name)
+		}
 	}
 	s.unsaved = true
 	return s.save()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -153,14 +152,6 @@ func (s *site) close() error {
 	s.app.Close()
 	defer s.noteStopped()
 	return errors.Join(s.records.Close(), s.closeCharts())
-}
-
-// erase deletes a closed site. The records go last, so that a phone that is stopped halfway still knows that it has retired.
-func (s *site) erase() error {
-	if err := s.eraseCharts(); err != nil {
-		return err
-	}
-	return errors.Join(os.RemoveAll(s.chartsDir()), folder.ErasePhone(keysOf(s.dir, s.cfg.Shell), s.dir))
 }
 
 // keysOf gives the place for the key of the store in a folder.

@@ -27,7 +27,7 @@
 //   - `synced`: The manifest.
 //   - `vital`: On a phone, second copies of the older blocks of its list of forms.
 //   - `index1`: On a server with over 32 MB, a snapshot.
-//   - `lock`: Locked by the owning process.
+//   - `lock`: Locked by the owning process, as is the folder itself.
 //
 // # Records
 //

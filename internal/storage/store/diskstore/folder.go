@@ -20,6 +20,8 @@ type folder struct {
 	noSync   atomic.Bool
 	full     atomic.Bool
 	closed   atomic.Bool
+	// stillOwned fails once dir names another folder than the one that was locked. It is nil when read-only.
+	stillOwned func() error
 	// intercept, in tests, stands between the store and each step that changes the disk.
 	intercept func(step func() error) error
 }
@@ -112,10 +114,15 @@ func (f *folder) step(syncs bool, do func() error) error {
 	if syncs {
 		time.Sleep(f.delay)
 	}
-	switch {
-	case f.closed.Load():
+	if f.closed.Load() {
 		return fs.ErrClosed
-	case f.intercept != nil:
+	}
+	if f.stillOwned != nil {
+		if err := f.stillOwned(); err != nil {
+			return err
+		}
+	}
+	if f.intercept != nil {
 		return f.intercept(do)
 	}
 	return do()

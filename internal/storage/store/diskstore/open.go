@@ -39,14 +39,15 @@ func Open(dir string, options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) own() (err error) {
+func (s *Store) own() error {
 	if err := durable.MkdirAll(s.folder.dir); err != nil {
 		return err
 	}
-	s.lock, err = durable.Lock(s.folder.dir)
+	lock, err := durable.Lock(s.folder.dir)
 	if err != nil {
 		return err
 	}
+	s.lock, s.folder.stillOwned = lock, lock.Check
 	labels, err := listSegments(s.folder.dir)
 	if err != nil {
 		return err
