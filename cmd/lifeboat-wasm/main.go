@@ -4,11 +4,15 @@
 package main
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"sync"
 	"syscall/js"
+	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/host/transport"
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/service/app/browser"
 )
@@ -21,6 +25,8 @@ func main() {
 		a, err := opened()
 		if err == nil {
 			result, err = a.Call(method, bytesOf(argument))
+		} else if errors.Is(err, browser.ErrNoKey) && method == "status" {
+			result, err = json.Marshal(app.Status{Erased: true})
 		}
 		if err != nil {
 			done.Invoke("", err.Error())
@@ -62,8 +68,9 @@ func open() (*app.App, error) {
 	if err != nil {
 		return nil, err
 	}
+	go keepKey(records)
 	cfg := app.Config{
-		Store: records, Erased: records.Erased, Shred: records.Shred, Dial: browser.Dial, DialHub: browser.DialHub,
+		Store: records, Erased: records.Erased, Shred: records.Shred, Dial: dialFor(records), DialHub: browser.DialHub,
 		Allowance: func() int64 { return phone.BudgetFor(browser.Space()) },
 		Reserve:   records.Reserve,
 		Origin:    js.Global().Get("origin").String(),
@@ -72,10 +79,29 @@ func open() (*app.App, error) {
 	_ = app.Persist(func() error { // if that fails, the app keeps its charts in memory
 		charts, err := browser.OpenEncrypted(name+"-charts-1", 0, true)
 		if err == nil {
+			go keepKey(charts)
 			cfg.Cache = charts
 			cfg.Shred = func() error { return errors.Join(records.Shred(), charts.Shred()) }
 		}
 		return err
 	})
 	return app.Open(cfg)
+}
+
+// keepKey writes a store's key again, from memory, if the browser's files lose it while the app is open.
+func keepKey(st *browser.Encrypted) {
+	for range time.Tick(30 * time.Second) {
+		_ = st.MendKey() // it is tried again
+	}
+}
+
+// dialFor does not dial once another tab has taken the store over, since a server would take the two for two phones.
+// The page stops such an engine, but it cannot while a dialog blocks it.
+func dialFor(records *browser.Encrypted) transport.Dialer {
+	return func(ctx context.Context, url string) (transport.Link, error) {
+		if records.TakenOver() {
+			return nil, browser.ErrTakenOver
+		}
+		return browser.Dial(ctx, url)
+	}
 }

@@ -21,6 +21,12 @@ export function storeSettings(changes) {
   if (copying) writeCopy(after).catch(() => {}); // staff must be able to unlock a phone that has no room
 }
 
+/** The databases that have a site's records. */
+const stores = async () => (await indexedDB.databases()).filter(({ name = "" }) => /^lifeboat(-site-\d+)?$/.test(name));
+
+/** Whether the engine has been opened here. It does not go by the settings, which a crash may have lost. */
+export const hasStore = async () => (await stores().catch(() => [])).length > 0;
+
 /**
  * Brings back the settings that a crash has lost, and makes them durable. No store may be opened before that, or it could
  * be forgotten with its records. With no copy to go by, any store that the settings lack is listed as a site that was left.
@@ -29,8 +35,7 @@ export async function secureSettings() {
   const copy = await readCopy().catch(() => undefined);
   const { revision = 0, sites } = storedSettings();
   if (copy === undefined) {
-    const stores = (await indexedDB.databases()).filter(({ name = "" }) => /^lifeboat(-site-\d+)?$/.test(name));
-    const found = stores.map(({ name }) => [name, { name: "", key: "", practice: false }]);
+    const found = (await stores()).map(({ name }) => [name, { name: "", key: "", practice: false }]);
     storeSettings({ sites: { ...Object.fromEntries(found), ...sites } });
   } else if ((copy.revision ?? 0) > revision) {
     localStorage.setItem(settingsKey, JSON.stringify(copy));

@@ -18,8 +18,18 @@ async function stir() {
   await answer(indexedDB.deleteDatabase(scratch));
 }
 
+/**
+ * Removes the file in which the engine keeps a copy of a database's key.
+ * @param {string} name
+ */
+async function removeKeyFile(name) {
+  const folder = await navigator.storage.getDirectory();
+  await folder.removeEntry(`${name}.key`);
+}
+
 /** @param {string[]} names In the order that they are to go. Nothing else may have them open. */
 export async function eraseDatabases(names) {
+  for (const name of names) await removeKeyFile(name).catch(() => {}); // not every database or browser has one
   for (const name of names) await changeTables(indexedDB.open(name), (table) => table.clear()).catch(() => {}); // it is deleted all the same
   for (const name of names) await answer(indexedDB.deleteDatabase(name));
   for (let least = Infinity, rounds = 0; rounds < settled.rounds; rounds++) {

@@ -5,7 +5,7 @@ import { watchServer } from "./alarm.js";
 import { batteryLow } from "./battery.js";
 import { showCarer } from "./carer.js";
 import { cover, covered } from "./cover.js";
-import { mayKeepRecords, secureSettings } from "./device.js";
+import { hasStore, mayKeepRecords, secureSettings } from "./device.js";
 import { call, engineFailure, loadEngine, stopEngine } from "./engine.js";
 import { CutShort, install, installed, keepInstalled, openedRelease, updateNeeded } from "./install.js";
 import { join } from "./join.js";
@@ -18,7 +18,7 @@ import { recording } from "./record.js";
 import { attended, rest } from "./rest.js";
 import { followRole } from "./role.js";
 import { showSite } from "./site-bar.js";
-import { checkName, eraseSite, hasJoined, hasMoved, takeSlip } from "./sites.js";
+import { checkName, eraseSite, hasJoined, hasMoved, joinAnother, takeSlip } from "./sites.js";
 import { askToPersist, showStanding } from "./standing.js";
 import { claimTab } from "./tab.js";
 import { followSite } from "./time.js";
@@ -54,6 +54,19 @@ async function retire() {
   cover(t("start.erasing"), h("p", {}, t("start.keep_open")));
   await eraseSite();
   halt(t("start.retired"), t("start.retired_why"));
+}
+
+/** Leaves a store whose key has gone as it is, and goes on in a new one once there is a slip. */
+function startAfresh() {
+  stopEngine();
+  const slip = takeSlip();
+  if (slip !== "") return joinAnother(slip, status);
+  addEventListener("hashchange", () => location.reload()); // a slip was scanned while this page was open
+  cover(
+    t("start.erased"),
+    h("p", {}, t("start.erased_advice")),
+    button(t("sites.new_slip"), () => joinAnother("", status), "primary"),
+  );
 }
 
 /** @param {() => void} takeOver */
@@ -116,6 +129,7 @@ async function main() {
   void engineFailure.then((why) => fail(why || t("start.no_engine")));
   cover(t("start.opening"));
   status = await call("status");
+  if (status.erased) return startAfresh();
   checkName(status);
   showSite();
   if (!status.enrolled) {
@@ -134,13 +148,17 @@ async function main() {
   await Promise.all([keepUp(), unlocked, askToPersist(), followLink(), keepInstalled(() => status)]);
 }
 
-/** Fetches the app, however many phones are ahead of this one, and starts it. */
+/**
+ * Fetches the app, however many phones are ahead of this one, and starts it. A phone that has a store starts even if that
+ * fails, since it may have records to hand over. It then says that it lacks its copy of the app, and goes on trying.
+ */
 async function firstOpening() {
   cover(t("start.getting"), h("p", {}, t("start.getting_once")));
   try {
     await install();
   } catch (error) {
-    if (error instanceof CutShort) setTimeout(firstOpening, 2_000);
+    if (await hasStore()) await main().catch(fail);
+    else if (error instanceof CutShort) setTimeout(firstOpening, 2_000);
     else halt(t("start.not_installed"), t("start.trust_advice"));
     return;
   }

@@ -97,7 +97,9 @@ export function takePress() {
  * @param {Status} status Of the site that is being left.
  */
 export function moveTo(next, status) {
-  if (status.site !== "") {
+  if (status.erased) {
+    note({}); // its files may yet be put back
+  } else if (status.site !== "") {
     note({ unsaved: status.local + status.sending + status.copies.carried });
   } else {
     change({ sites: Object.fromEntries(otherSites()) });

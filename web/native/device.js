@@ -42,6 +42,9 @@ export const storeSettings = (changes) => {
 /** The engine has done that. @type {typeof Browser.secureSettings} */
 export const secureSettings = () => Promise.resolve();
 
+/** The engine makes one as it starts. @type {typeof Browser.hasStore} */
+export const hasStore = () => Promise.resolve(true);
+
 /** @type {typeof Browser.fetchFromServer} */
 export const fetchFromServer = (address, path, signal) =>
   fetch(`/server${path}?${new URLSearchParams({ at: address })}`, { headers, signal });

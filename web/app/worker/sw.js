@@ -14,15 +14,62 @@ const cachesLock = "lifeboat-caches";
 /** A browser ends a worker that has been at one task for five minutes. */
 const longestWaitMs = 200_000;
 
+/** The files, by cache and path, whose last read failed. They count as lacking. @type {Set<string>} */
+const unreadable = new Set();
+
 /** The release that pages are being served. It changes only when one opens, so none is a mixture of two. */
 let serving = newest();
 
 /** @param {Release} which */
 const cacheOf = ({ version }) => `lifeboat-${version}`;
 
+/**
+ * Reads a kept file into memory. It gives nothing for one that is missing or cannot be read.
+ * The cache's own response is never passed on: Chromium would store compiled code with it, and drop the file if that failed.
+ * @param {string} cacheName
+ * @param {string} path
+ */
+async function read(cacheName, path) {
+  try {
+    const kept = await caches.match(path, { cacheName });
+    const copy = kept && new Response(await kept.arrayBuffer(), { headers: kept.headers });
+    unreadable.delete(cacheName + path);
+    return copy;
+  } catch {
+    unreadable.add(cacheName + path);
+    return undefined;
+  }
+}
+
+/**
+ * Keeps a file. A browser does not sync its caches, so a power cut can leave one that fails at every use. That is
+ * made again, and only here, when a server is at hand to fill it.
+ * @param {string} cacheName
+ * @param {string} path
+ * @param {Response} file
+ */
+async function write(cacheName, path, file) {
+  if (!(await pathsIn(cacheName))) await caches.delete(cacheName);
+  await (await caches.open(cacheName)).put(path, file);
+  unreadable.delete(cacheName + path);
+}
+
+/**
+ * Lists a cache. It gives nothing if that cannot be read.
+ * @param {string} cacheName
+ */
+async function pathsIn(cacheName) {
+  try {
+    const kept = await (await caches.open(cacheName)).keys();
+    return new Set(kept.map(({ url }) => new URL(url).pathname));
+  } catch {
+    return undefined;
+  }
+}
+
 /** @returns {Promise<Release | undefined>} */
 async function pointer() {
-  return (await caches.match(pointerPath, { cacheName: pointerCache }))?.json();
+  return (await read(pointerCache, pointerPath))?.json().catch(() => undefined);
 }
 
 async function newest() {
@@ -34,9 +81,8 @@ async function newest() {
  * @param {Release} which
  */
 async function lacking(which) {
-  const kept = await (await caches.open(cacheOf(which))).keys();
-  const paths = new Set(kept.map(({ url }) => new URL(url).pathname));
-  return which.files.filter(({ path }) => !paths.has(path));
+  const paths = await pathsIn(cacheOf(which));
+  return which.files.filter(({ path }) => !paths?.has(path) || unreadable.has(cacheOf(which) + path));
 }
 
 /**
@@ -71,21 +117,20 @@ function keep(wanted, from) {
     if (wanted.files.length === 0) throw new Error("That server was built without the app.");
     if (had && wanted.protocol < had.protocol) throw new Error("That server is older than this app.");
     const needed = !had || had.protocol !== wanted.protocol || (await lacking(had)).length > 0;
-    const cache = await caches.open(cacheOf(wanted));
     for (const { path, integrity } of await lacking(wanted)) {
-      await cache.put(path, await fetchFile(`${from}${path}?v=${wanted.version}`, integrity, needed));
+      await write(cacheOf(wanted), path, await fetchFile(`${from}${path}?v=${wanted.version}`, integrity, needed));
     }
-    // A cache that the browser has cleared meanwhile still takes files.
-    if ((await lacking(wanted)).length > 0) throw new Error("The download was discarded.");
-    await (await caches.open(pointerCache)).put(pointerPath, new Response(JSON.stringify(wanted)));
+    if ((await lacking(wanted)).length > 0) throw new Error("The browser has cleared some of the download.");
+    await write(pointerCache, pointerPath, new Response(JSON.stringify(wanted)));
   });
 }
 
-/** Deletes every release but the newest and the one being served, unless a download is under way. */
+/** Deletes every release but the newest and the one being served, unless a download is under way or the newest is not known. */
 function tidy() {
   return navigator.locks.request(cachesLock, { ifAvailable: true }, async (lock) => {
-    if (!lock) return;
-    const wanted = [pointerCache, cacheOf(await newest()), cacheOf(await serving)];
+    const had = lock && (await pointer());
+    if (!had) return;
+    const wanted = [pointerCache, cacheOf(had), cacheOf(await serving)];
     for (const name of await caches.keys()) {
       if (!wanted.includes(name)) await caches.delete(name);
     }
@@ -120,7 +165,7 @@ async function answer({ release: wanted, from = "" }) {
  * @param {string} path
  */
 async function serve(request, path) {
-  return (await caches.match(path, { cacheName: cacheOf(await serving) })) ?? fetch(request);
+  return (await read(cacheOf(await serving), path)) ?? fetch(request);
 }
 
 worker.addEventListener("install", (event) => event.waitUntil(install()));

@@ -88,8 +88,7 @@ func (d *database) commit(changes map[string]change) error {
 		tx := begin(db)
 		owner, replaced := tx.Call("objectStore", owners).Call("get", ownerKey), false
 		defer on(owner, "success", func(js.Value) {
-			row := owner.Get("result").String()
-			if replaced = !strings.HasPrefix(row, d.owner) && row != d.found; replaced {
+			if replaced = d.replacedBy(owner.Get("result")); replaced {
 				tx.Call("abort")
 			}
 		})()
@@ -102,11 +101,20 @@ func (d *database) commit(changes map[string]change) error {
 		}
 		return err
 	})
-	if err == nil {
-		d.found = ""
-		d.newKey = js.Undefined()
+	if err != nil {
+		return err
 	}
-	return err
+	if !d.newKey.IsUndefined() {
+		d.writeKeyFile(d.newKey)
+	}
+	d.found = ""
+	d.newKey = js.Undefined()
+	return nil
+}
+
+// replacedBy reports whether the owner's row names a later opening.
+func (d *database) replacedBy(row js.Value) bool {
+	return !strings.HasPrefix(row.String(), d.owner) && row.String() != d.found
 }
 
 // request adds the changes to a transaction. It must not wait: a transaction ends when its task does.
@@ -130,10 +138,11 @@ func (d *database) request(tx js.Value, changes map[string]change) (err error) {
 			second.Call("delete", key)
 		}
 	}
-	for _, name := range keyRows {
-		if !d.newKey.IsUndefined() {
+	if !d.newKey.IsUndefined() {
+		for _, name := range keyRows {
 			tx.Call("objectStore", owners).Call("put", d.newKey, name)
 		}
+		tx.Call("objectStore", owners).Call("put", halfForRow(d.newKey), keyFileRow)
 	}
 	if noted {
 		tx.Call("objectStore", owners).Call("put", fmt.Sprint(d.owner, " ", d.commits), ownerKey)
@@ -141,8 +150,9 @@ func (d *database) request(tx js.Value, changes map[string]change) (err error) {
 	return nil
 }
 
-// readRow gives a row of a table, or undefined. While the database cannot be reached it waits, since nothing can be
-// written then either. Any other error says nothing about the record, and the engine asks for it again later.
+// readRow gives a row of a table. That is undefined if there is none, or if the file that held it has gone for good.
+// While the database cannot be reached it waits, since nothing can be written then either. Any other error says nothing
+// about the record, and the engine asks for it again later.
 func (d *database) readRow(table, key string) (record js.Value, err error) {
 	const retryEvery = 500 * time.Millisecond
 	for ; ; time.Sleep(retryEvery) {
@@ -151,6 +161,8 @@ func (d *database) readRow(table, key string) (record js.Value, err error) {
 			get := db.Call("transaction", table).Call("objectStore", table).Call("get", key)
 			if err = await(signal{get, "success"}, signal{get, "error"}, signal{db, "close"}); err == nil {
 				record = get.Get("result")
+			} else if isNamed(err, "NotReadableError") { // Chromium gives a failure that may pass another name
+				return nil
 			}
 			return err
 		})

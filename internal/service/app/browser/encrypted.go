@@ -23,31 +23,33 @@ type Encrypted struct {
 
 	mu   sync.RWMutex // held for writing while the key is replaced
 	disk *cryptstore.Disk
+	key  [32]byte // inner.syncing guards it
 }
 
 // OpenEncrypted is OpenStore with encryption. It encrypts the records of an earlier release in the background.
-// A store that is only a cache is emptied if its key is gone. Any other is left as it is.
+// A store that is only a cache is emptied if its key is gone. Any other is left as it is, and fails with ErrNoKey.
 func OpenEncrypted(name string, small int, isCache bool) (*Encrypted, error) {
 	inner, err := OpenStore(name, small)
 	if err != nil {
 		return nil, err
 	}
 	key, allSound, err := inner.db.readKey()
-	if errors.Is(err, errNoKey) && isCache && cryptstore.HasEncrypted(inner) {
+	if errors.Is(err, ErrNoKey) && isCache && cryptstore.HasEncrypted(inner) {
 		inner.deleteAll()
 	}
 	if err != nil && !cryptstore.HasEncrypted(inner) {
-		_, err = rand.Read(key[:])
-	}
-	if err == nil && !allSound {
+		_, _ = rand.Read(key[:]) // never fails
 		inner.db.newKey, err = wrapKey(key)
 	}
-	e := &Encrypted{inner: inner}
+	e := &Encrypted{inner: inner, key: key}
 	if err == nil {
 		e.disk, err = cryptstore.Open(inner, key)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the browser's storage: %w", err)
+	}
+	if !allSound {
+		_ = e.MendKey() // a phone with a full disk must still start
 	}
 	noPurge := func(context.Context) error { return nil } // a browser cannot be told to clear its files
 	go e.disk.Upgrade(context.Background(), noPurge)      //nolint:errcheck // the next opening goes on from where it fails
@@ -94,7 +96,7 @@ func (e *Encrypted) replaceKey() error {
 	for name, value := range kept {
 		e.disk.Put(name, value)
 	}
-	e.inner.db.newKey = row
+	e.key, e.inner.db.newKey = key, row
 	e.inner.Delete("") // a sync must commit the key, even if the store is empty
 	return nil
 }
@@ -136,6 +138,15 @@ func (e *Encrypted) Damage() []string { return e.inner.Damage() }
 
 // Erased is as for a Store.
 func (e *Encrypted) Erased() bool { return e.inner.Erased() }
+
+// TakenOver reports whether the store has been opened again since, as by another tab.
+func (e *Encrypted) TakenOver() bool {
+	d := e.inner.db
+	e.inner.syncing.Lock()
+	defer e.inner.syncing.Unlock()
+	row, err := d.readRow(owners, ownerKey)
+	return errors.Is(err, ErrTakenOver) || err == nil && d.replacedBy(row)
+}
 
 func (s *Store) deleteAll() {
 	for key := range s.List() {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall/js"
 	"testing"
 	"time"
@@ -77,10 +78,10 @@ func TestOneCopyOfTheKeyMendsTheOtherAndWithNeitherNothingIsDeleted(t *testing.T
 		e.Put("other", nil)
 		storetest.Must(t, e.Sync())
 	}
-	for _, name := range keyRows {
+	for _, name := range append(slices.Clone(keyRows), keyFileRow) {
 		spoilRow(t, e, name)
 	}
-	if _, err := OpenEncrypted(t.Name(), smallRecord, false); !errors.Is(err, errNoKey) || len(open(t).List()) != 2 {
+	if _, err := OpenEncrypted(t.Name(), smallRecord, false); !errors.Is(err, ErrNoKey) || len(open(t).List()) != 2 {
 		t.Errorf("with no key, opening gave %v and left %v", err, open(t).List())
 	}
 	if cache, err := OpenEncrypted(t.Name(), smallRecord, true); err != nil || len(cache.List()) > 0 {
@@ -104,5 +105,56 @@ func TestShreddingChangesTheKeyAndLosesNothingEvenWithNoRoom(t *testing.T) {
 	storetest.Want(t, e, "note", secretNote)
 	if second, _, err := e.inner.db.readKey(); err != nil || first == second {
 		t.Errorf("the key is still the first: %v", err)
+	}
+}
+
+func spoilLargeRows(t *testing.T, e *Encrypted) {
+	for _, name := range keyRows {
+		spoilRow(t, e, name)
+	}
+}
+
+func removeKeyFile(t *testing.T, e *Encrypted) {
+	_, err := promised(keyFolder(), "removeEntry", e.inner.db.keyFileName())
+	storetest.Must(t, err)
+}
+
+func TestTheKeyOutlivesItsLargeRowsOrItsFile(t *testing.T) {
+	e := withSecretNote(t)
+	for _, lose := range []func(*testing.T, *Encrypted){spoilLargeRows, removeKeyFile, spoilLargeRows} {
+		lose(t, e)
+		e = openEncrypted(t)
+		storetest.Want(t, e, "note", secretNote)
+	}
+}
+
+func TestAnOpenStoreWritesItsKeyAgainWhenEveryCopyHasGone(t *testing.T) {
+	e := withSecretNote(t)
+	spoilLargeRows(t, e)
+	removeKeyFile(t, e)
+	storetest.Must(t, e.MendKey())
+	storetest.Want(t, openEncrypted(t), "note", secretNote)
+}
+
+// Release 0.8.0 kept no third copy.
+func TestAFullStoreThatLacksACopyOfItsKeyCanStillDelete(t *testing.T) {
+	e := withSecretNote(t)
+	removeKeyFile(t, e)
+	setFull.Invoke(true)
+	defer setFull.Invoke(false)
+	if e.MendKey() == nil {
+		t.Error("the key was written with no room")
+	}
+	e.Delete("note")
+	storetest.Must(t, e.Sync())
+}
+
+func TestAStoreKnowsThatItHasBeenTakenOverWithoutWriting(t *testing.T) {
+	first := withSecretNote(t)
+	if first.TakenOver() {
+		t.Error("the only opening says that it has been taken over")
+	}
+	if second := openEncrypted(t); !first.TakenOver() || second.TakenOver() {
+		t.Errorf("taken over: the first %v, and the second %v", first.TakenOver(), second.TakenOver())
 	}
 }

@@ -68,11 +68,31 @@ func settle(promise js.Value) (result js.Value, err error) {
 	return result, err
 }
 
+// promised calls a method that gives a promise, and waits for that.
+func promised(object js.Value, method string, args ...any) (_ js.Value, err error) {
+	defer catch(&err)
+	return settle(object.Call(method, args...))
+}
+
+// A failure is why a request or a transaction has failed.
+type failure struct{ name, text string }
+
+func (f failure) Error() string { return f.text }
+
 func failureOf(target js.Value) error {
 	if cause := target.Get("error"); cause.Truthy() {
-		return errors.New(cause.Call("toString").String())
+		return failure{name: cause.Get("name").String(), text: cause.Call("toString").String()}
 	}
 	return errors.New("the browser gave no reason")
+}
+
+// isNamed reports whether an error is a DOMException of some name.
+func isNamed(err error, name string) bool {
+	if thrown, ok := errors.AsType[js.Error](err); ok {
+		return thrown.Get("name").String() == name
+	}
+	failed, ok := errors.AsType[failure](err)
+	return ok && failed.name == name
 }
 
 // catch, when deferred, turns a JavaScript exception into an error.

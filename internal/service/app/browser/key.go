@@ -9,14 +9,15 @@ import (
 )
 
 // keyRows are the rows of the owners table that hold a store's key. There are two, so that one damaged sector does not
-// cost a whole phone.
+// cost a whole phone. A third copy is kept elsewhere: see keyFileRow.
 var keyRows = []string{"key-a", "key-b"}
 
 // keyPadding makes a row large enough for the browser to keep it in a file of its own, which it removes when the row is
 // replaced or deleted. A small row would linger in the database's shared files, as deleted records do.
 const keyPadding = 70_000
 
-var errNoKey = errors.New("the key of this phone's records is missing or damaged")
+// ErrNoKey means that every copy of a store's key is known to be gone.
+var ErrNoKey = errors.New("the key of this phone's records is missing or damaged")
 
 // wrapKey makes a row that has a store's key, encrypted under a new WebCrypto key that no script can export.
 // The engine needs the bytes of the first, because it reads and writes without waiting, and WebCrypto cannot.
@@ -35,13 +36,13 @@ func wrapKey(key [32]byte) (row js.Value, err error) {
 	return js.ValueOf(map[string]any{"wrapper": wrapper, "algorithm": algorithm, "wrapped": wrapped, "padding": randomArray(keyPadding)}), nil
 }
 
-// readKey gives the key in the first row that is sound, and says whether every row is. It fails with errNoKey only if
-// every row is known to be missing or damaged.
+// readKey gives the key from any copy that is sound, and says whether every copy is. It fails with ErrNoKey only if
+// every copy is known to be missing or damaged.
 func (d *database) readKey() (key [32]byte, allSound bool, err error) {
-	sound := 0
-	err = errNoKey
-	for _, name := range keyRows {
-		row, errRead := d.readRow(owners, name)
+	copies, sound := 0, 0
+	err = ErrNoKey
+	try := func(row js.Value, errRead error) {
+		copies++
 		if errRead != nil {
 			err = errRead
 		} else if found, errUnwrap := unwrapKey(row); errUnwrap == nil {
@@ -49,16 +50,46 @@ func (d *database) readKey() (key [32]byte, allSound bool, err error) {
 			sound++
 		}
 	}
+	for _, name := range keyRows {
+		try(d.readRow(owners, name))
+	}
+	if folder := keyFolder(); !folder.IsUndefined() {
+		try(d.readKeyFile(folder))
+	}
 	if sound == 0 {
 		return key, false, err
 	}
-	return key, sound == len(keyRows), nil
+	return key, sound == copies, nil
+}
+
+// MendKey writes a store's key again if any copy of it has gone. On failure it may be called again later.
+func (e *Encrypted) MendKey() error {
+	d := e.inner.db
+	_, allSound, errRead := d.readKey()
+	if allSound {
+		return nil
+	}
+	e.inner.syncing.Lock()
+	defer e.inner.syncing.Unlock()
+	if !d.newKey.IsUndefined() {
+		return nil // the next commit writes every copy
+	}
+	row, err := wrapKey(e.key)
+	if err != nil {
+		return err
+	}
+	d.newKey = row
+	err = d.commit(nil)
+	if errRead == nil { // a copy is left, so a full disk must still take deletions. With none, no record goes without its key.
+		d.newKey = js.Undefined()
+	}
+	return err
 }
 
 func unwrapKey(row js.Value) (key [32]byte, err error) {
 	defer catch(&err)
 	if row.Type() != js.TypeObject {
-		return key, errNoKey
+		return key, ErrNoKey
 	}
 	subtle := js.Global().Get("crypto").Get("subtle")
 	buffer, err := settle(subtle.Call("decrypt", row.Get("algorithm"), row.Get("wrapper"), row.Get("wrapped")))
