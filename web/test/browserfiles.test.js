@@ -18,6 +18,12 @@ function filesOf(phone, pattern) {
 }
 
 /**
+ * Leaves the caches as a power cut does, if it comes just after they were filled.
+ * @param {Phone} phone
+ */
+const tearCaches = (phone) => filesOf(phone, /\/CacheStorage\/.*\/index$/).forEach((path) => truncateSync(path));
+
+/**
  * A phone that has a record which no server has.
  * @param {import("node:test").TestContext} t
  */
@@ -73,7 +79,7 @@ test("a phone that has lost every copy of its key says so, and joins again", asy
 
 test("a phone whose copy of the app was torn by a power cut fetches it again", async (t) => {
   const { site, phone } = await phoneWithALocalRecord(t);
-  atNextClose(phone, () => filesOf(phone, /\/CacheStorage\/.*\/index$/).forEach((path) => truncateSync(path)));
+  atNextClose(phone, () => tearCaches(phone));
   await site.serve();
   await phone.restart();
   await eventually(() => assert.equal(site.events().length, 1));
@@ -82,6 +88,12 @@ test("a phone whose copy of the app was torn by a power cut fetches it again", a
   await site.stop();
   await phone.restart();
   await phone.sees("Casualty");
+});
+
+test("a phone whose copy of the app was torn opens with no server", { todo: "known bug N3200" }, async (t) => {
+  const { phone } = await phoneWithALocalRecord(t);
+  atNextClose(phone, () => tearCaches(phone));
+  await phone.restart();
 });
 
 const hasWholeApp = `new Promise((answered) => {

@@ -122,7 +122,9 @@ func SiteOf(st store.Store) (trust.Key, error) {
 const (
 	stateKey = "ps"
 	heardKey = "pw" // the last boot that a server welcomed
-	maxBoots = 8
+	// A phone lists this many boots, and more while any of them may be the last that a server has heard.
+	usualBoots = 8
+	maxBoots   = 48 // a store keeps a copy of a vital record only if it is small
 )
 
 // state is what a phone remembers besides its runs, roster and outbox.
@@ -137,7 +139,6 @@ type state struct {
 func (p *Phone) saveState() { p.store.Put(stateKey, pack.Record(p.state)) }
 
 // startBoot adds a boot to the short list that the phone shows to servers, by which they tell it from a copy of it.
-// When the list is full the oldest goes, but never one that marks this device as a clone, or the last that a server heard.
 func (p *Phone) startBoot(boot uint64) {
 	if err := pack.Load(p.store, stateKey, &p.state); err != nil {
 		p.state = state{Duty: p.runStore.Holdings().Whole} // it may have promised to keep any of it
@@ -149,14 +150,22 @@ func (p *Phone) startBoot(boot uint64) {
 	line := p.self().Line
 	var heard uint64
 	_ = pack.Load(p.store, heardKey, &heard) // there is none before the first welcome
-	p.state.Boots = append(p.state.Boots, boot)
-	if len(p.state.Boots) > maxBoots {
-		oldest := slices.IndexFunc(p.state.Boots, func(b uint64) bool {
-			return b != heard && roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() != line
-		})
-		p.state.Boots = slices.Delete(p.state.Boots, oldest, oldest+1)
-	}
+	marksLine := func(b uint64) bool { return roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() == line }
+	p.state.Boots = trimBoots(append(p.state.Boots, boot), heard, marksLine)
 	p.saveBoots()
+}
+
+// trimBoots drops the oldest, but never one that marks this device as a clone, or the last that is known to have been heard.
+// A server may have heard a later one too, while the disk was full or in a handshake that was cut, so those go last.
+func trimBoots(boots []uint64, heard uint64, marksLine func(uint64) bool) []uint64 {
+	for len(boots) > usualBoots {
+		oldest := slices.IndexFunc(boots, func(b uint64) bool { return b != heard && !marksLine(b) })
+		if oldest > slices.Index(boots, heard) && len(boots) <= maxBoots {
+			break
+		}
+		boots = slices.Delete(boots, oldest, oldest+1)
+	}
+	return boots
 }
 
 // noteWelcomed records, once in a boot, that a server has heard it.

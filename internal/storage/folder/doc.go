@@ -69,8 +69,8 @@
 //   - `pp` (phone): when it last cleared its files of deleted records.
 //   - `sk`, `sd` (server): a checkpoint that a rebuild was judged by, and that phones no longer keep; the counts and the
 //     snapshot that say whose the lost entries are.
-//   - `sy`, `sv` (server): a share that waits for others to decode with; `[phone, share]` of void positions, left at a
-//     closing.
+//   - `sy`, `sv` (server): a share that waits for others to decode with; `[phone, share]` of void positions, left by a
+//     phone that has retired.
 //   - `si`, `sg`, `sm`, `sh`, `sw` (server): an invitation; how many enrolments, revocations and renewals its name had had;
 //     its term and time; an event held for review; the id at a void position.
 //   - `sf`, `sb`, `sr` (server): the mark of the founding disk; the boots last heard on a line; those of a retired phone's

@@ -1,0 +1,13 @@
+# S12. A disk that was full for a moment deleted the offline app
+
+**Found by** an independent tester (a model), on 0.8.0. **Fixed.**
+
+**It showed** when the disk filled within a minute of the app's start. With no server the app then did not open, even with room again.
+
+**Cause.** The service worker passed on the cache's own response. Chromium stores compiled code with that entry, and drops the entry if that write fails.
+
+**Fix.** The worker reads each file, and answers with a new response, to which nothing is attached. Scripts get the same care as the engine.
+
+**Test.** "the engine is not given the cache's own file…", in `web/test/browserfiles.test.js`. It checks the cause, since the loss itself needs a real disk to be full at the moment that Chromium chooses.
+
+**Cost.** COST
