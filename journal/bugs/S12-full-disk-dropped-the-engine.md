@@ -10,4 +10,4 @@
 
 **Test.** "the engine is not given the cache's own file…", in `web/test/browserfiles.test.js`. It checks the cause, since the loss itself needs a real disk to be full at the moment that Chromium chooses.
 
-**Cost.** COST
+**Cost.** The browser no longer keeps compiled code. On a busy machine, the median of eight starts went from 0.91 s to 1.14 s. Reading each file into memory first took 1.4 s, so it is passed on as a Blob.

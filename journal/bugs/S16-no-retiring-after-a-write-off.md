@@ -12,4 +12,4 @@
 
 **Test.** The story `leaver-has-shares-of-a-written-off-page`, in which a lost phone then turns up and the page comes back. Every drawn story now demands that such a retirement ends.
 
-**Cost.** Those shares are then on no phone. If that server is lost before a lost phone turns up, what was written off stays lost.
+**Cost.** Those shares are then on no phone. They go to each spare, mirror and USB copy at its next sync. If all of those are lost with the server before a lost phone turns up, what was written off stays lost.

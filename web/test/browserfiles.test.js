@@ -100,6 +100,7 @@ const hasWholeApp = `new Promise((answered) => {
   const { port1, port2 } = new MessageChannel();
   port1.onmessage = ({ data }) => answered(data.whole);
   navigator.serviceWorker.controller.postMessage({}, [port2]);
+  setTimeout(answered, 5000, false); // it is asked again
 })`;
 
 test("the engine is not given the cache's own file, which Chromium drops if it has no room for compiled code", async (t) => {

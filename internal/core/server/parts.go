@@ -145,6 +145,7 @@ type upkeepParts struct {
 	roomTight bool // pictures have lacked room since those of patients in care were last sought
 
 	caveatsTold clients.Notes[*session, *wire.Caveats] // to each mirror
+	piles       clients.Notes[*session, mirroredPile]
 }
 
 // readParts answer those who read charts.
@@ -195,6 +196,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
+	r.review.Gathering = func() bool { return s.gathering() || s.LastCheckDue() }
 	r.voucher = review.NewVoucher(s.history)
 	r.writers = review.NewWriters(s.history)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)
@@ -246,7 +248,7 @@ func (s *Server) loadUpkeep() {
 	u.repairer = repair.New(s.now.Mono, s.history, u.compactor, &s.damage)
 	u.signers = repair.FindLostSigners(s.history)
 	u.accounts = sharebook.NewAccounts(s.clock, s.history, s.clients, u.compactor, s.terms)
-	u.accounts.LastContact = func(line event.PhoneID) (time.Time, event.Spans) { return s.checkpoints.LastContact(line) }
+	u.accounts.SilentBetween, u.accounts.AwaitingReports = s.checkpoints.SilentBetween, s.awaitingReports
 	u.large = sharebook.NewLarge(u.accounts, s.writes.replicator, s.air.lanes, s.air.sealer)
 	u.shares = sharebook.NewShares(u.large, s.cfg.Random)
 	u.shares.AirWanted, u.shares.Airtime = s.fetchingPictures, s.airtimeTo

@@ -15,6 +15,9 @@ func (s *Server) tendQueue() {
 	if due {
 		s.rebuild.reviewDue = s.now.Mono + every
 		q.Rejudge(mostRejudged)
+		if q.MakeRoom() {
+			s.openTerm() // a phone offers a write that went to review only once in a term
+		}
 		s.findTwins()
 		_ = s.admitInPlace(q.BorneOut()) // the term is open, so it cannot fail
 	}
@@ -47,7 +50,7 @@ func (s *Server) findTwins() {
 
 func (s *Server) stampWrapper(e event.Event) event.Position {
 	if e.Time = s.clock.Believed(); s.writes.sequencer.NeedsNewTerm(&e) {
-		s.renewTerm()
+		s.openTerm()
 	}
 	at := s.place(e)
 	s.writes.replicator.AwaitOutside(event.Spans{at.Span()})

@@ -24,7 +24,7 @@ let serving = newest();
 const cacheOf = ({ version }) => `lifeboat-${version}`;
 
 /**
- * Reads a kept file into memory. It gives nothing for one that is missing or cannot be read.
+ * Reads a kept file. It gives nothing for one that is missing or cannot be read.
  * The cache's own response is never passed on: Chromium would store compiled code with it, and drop the file if that failed.
  * @param {string} cacheName
  * @param {string} path
@@ -32,7 +32,7 @@ const cacheOf = ({ version }) => `lifeboat-${version}`;
 async function read(cacheName, path) {
   try {
     const kept = await caches.match(path, { cacheName });
-    const copy = kept && new Response(await kept.arrayBuffer(), { headers: kept.headers });
+    const copy = kept && new Response(await kept.blob(), { headers: kept.headers });
     unreadable.delete(cacheName + path);
     return copy;
   } catch {
