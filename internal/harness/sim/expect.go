@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/drill/scenario"
 	"lifeboat/internal/harness/sim/check"
 )
 
