@@ -26,13 +26,14 @@ const cacheOf = ({ version }) => `lifeboat-${version}`;
 /**
  * Reads a kept file. It gives nothing for one that is missing or cannot be read.
  * The cache's own response is never passed on: Chromium would store compiled code with it, and drop the file if that failed.
+ * The body stays a stream, since a Blob of the engine's size needs room on the disk.
  * @param {string} cacheName
  * @param {string} path
  */
 async function read(cacheName, path) {
   try {
     const kept = await caches.match(path, { cacheName });
-    const copy = kept && new Response(await kept.blob(), { headers: kept.headers });
+    const copy = kept && new Response(kept.body, { headers: kept.headers });
     unreadable.delete(cacheName + path);
     return copy;
   } catch {
