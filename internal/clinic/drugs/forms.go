@@ -99,7 +99,9 @@ const (
 
 // aptnessOf compares a row's manner with a dose's.
 func aptnessOf(row, given manner) aptness {
-	allowed := func(route string) bool { return len(given.routes) == 0 || slices.Contains(given.routes, route) }
+	allowed := func(route string) bool {
+		return len(given.routes) == 0 || slices.Contains(given.routes, route) || slices.Contains(given.routes, dosedAlike[route])
+	}
 	unstated := func(word string) bool { return !slices.Contains(given.stated, word) }
 	switch {
 	case len(row.routes) > 0 && !slices.ContainsFunc(row.routes, allowed):

@@ -88,8 +88,12 @@ func (t *Table) ceilingsOf(drug *name, route string, hourly bool) (all []ceiling
 		route, _ = parseRoute(drug.written)
 	}
 	for _, key := range drug.counted {
+		var limits []limit
 		for _, c := range t.ceilings[key] {
-			if c.hourly == hourly && compareRoutes(c.route, route) != differ {
+			limits = append(limits, c.limit)
+		}
+		for _, c := range t.ceilings[key] {
+			if c.hourly == hourly && c.holdsBy(route, limits) {
 				all = append(all, c)
 			}
 		}

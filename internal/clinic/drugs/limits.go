@@ -49,13 +49,13 @@ func (t *Table) limitsOf(drug *name, route string) (all []limit) {
 		route, _ = parseRoute(drug.written)
 	}
 	for _, key := range drug.measured() {
-		limits := slices.Clone(t.limits[key])
-		if len(limits) == 0 {
+		byAnyRoute := slices.Clone(t.limits[key])
+		if len(byAnyRoute) == 0 {
 			for _, related := range slices.Concat(t.rows[key].measured(), t.variants[key]) {
-				limits = append(limits, t.limits[related]...)
+				byAnyRoute = append(byAnyRoute, t.limits[related]...)
 			}
 		}
-		limits = slices.DeleteFunc(limits, func(l limit) bool { return compareRoutes(l.route, route) == differ })
+		limits := slices.DeleteFunc(slices.Clone(byAnyRoute), func(l limit) bool { return !l.holdsBy(route, byAnyRoute) })
 		for _, l := range limits {
 			// A row that the dose names gives way only to one of another form, unless its routes rule the dose out.
 			firm := slices.Contains(named, l.row) && (len(l.manner.routes) == 0 || aptnessOf(l.manner, given) != otherManner)
@@ -85,13 +85,13 @@ func (l limit) displaces(other limit, given manner) bool {
 }
 
 // countsTowards reports whether a dose of a drug counts towards one of its daily maximums. It does unless it was given
-// by another route than that maximum's, or in a manner that only other rows' daily maximums describe.
+// by a route that is not dosed like that maximum's, or in a manner that only other rows' daily maximums describe.
 func (t *Table) countsTowards(most limit, d *dose) bool {
 	route := d.asOrdered().Route
 	own := slices.DeleteFunc(t.limitsOf(d.name, route), func(l limit) bool { return !l.daily })
 	described := aptnessOf(most.manner, t.mannerGiven(d.name, route)) != otherManner
 	inRow := described || len(own) == 0 || slices.ContainsFunc(own, func(l limit) bool { return l.row == most.row })
-	return inRow && compareRoutes(most.route, route) != differ
+	return inRow && (compareRoutes(most.route, route) != differ || isDosedLike(route, most.route))
 }
 
 // amountOf gives how much of a drug a dose had. That is not known of one drug in a mixture.

@@ -56,3 +56,26 @@ func TestABadTableIsRefusedWithItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestARouteWithNoLimitHasThoseOfTheRouteThatIsDosedLikeIt(t *testing.T) {
+	const dose = `{"drug":%q,"dose":%q,"route":%q}`
+	w := newWard(t)
+	w.write("vitals", `{"weight":10}`)
+	for _, kind := range []string{"drug_order", "drug_dose"} {
+		w.finds("question limit.unusual", kind, dose, "adrenaline", "1 mg", "IO")
+		w.finds("question limit.unusual", kind, dose, "adrenaline", "1 mg", "SC")
+		w.finds("question limit.unusual", kind, dose, "ketamine", "100 mg", "intraosseous")
+		w.finds("", kind, dose, "adrenaline", "0.1 mg", "IO")
+		w.finds("", kind, dose, "ketamine", "100 mg", "IM")
+	}
+	for _, table := range []string{"morphine | 5 mg IV", "morphine | 50 mg\nmorphine IV | 5 mg", "morphine | 20 mg/day IV"} {
+		w.table = table
+		w.warns("over the site's maximum", "drug_dose", dose, "morphine", "40 mg", "IO")
+	}
+	w.write("drug_dose", dose, "morphine", "18 mg", "IO")
+	w.warns("This makes 22 mg in 24 hours", "drug_dose", dose, "morphine", "4 mg", "IV")
+	w = newWard(t)
+	w.table = "morphine | 5 mg IV | 8 mg IO | 10 mg PO"
+	w.finds("", "drug_dose", dose, "morphine", "8 mg", "IO")
+	w.finds("danger limit.over", "drug_dose", dose, "morphine", "12 mg", "NG")
+}

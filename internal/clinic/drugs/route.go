@@ -1,6 +1,7 @@
 package drugs
 
 import (
+	"slices"
 	"strings"
 
 	"lifeboat/internal/clinic/words"
@@ -39,4 +40,22 @@ func compareRoutes(a, b string) agreement {
 		return agree
 	}
 	return differ
+}
+
+// dosedAlike pairs the routes by which a drug has the same dose.
+var dosedAlike = map[string]string{"IV": "IO", "IO": "IV", "IM": "SC", "SC": "IM", "oral": "NG", "NG": "oral"}
+
+// isDosedLike reports whether a route as it was written is the pair of a route's code.
+func isDosedLike(written, code string) bool {
+	own, _ := parseRoute(written)
+	return own != "" && dosedAlike[own] == code
+}
+
+// holdsBy reports whether one of a drug's limits holds for a route. A route with no limit of that kind has those of its pair,
+// so a dose into a bone is held to the amount for a vein, and not to the larger one by mouth.
+func (l limit) holdsBy(route string, all []limit) bool {
+	isOwn := func(other limit) bool {
+		return other.route == dosedAlike[l.route] && other.perKg == l.perKg && other.daily == l.daily && other.most.comparableTo(l.most)
+	}
+	return compareRoutes(l.route, route) != differ || isDosedLike(route, l.route) && !slices.ContainsFunc(all, isOwn)
 }
