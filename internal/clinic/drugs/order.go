@@ -44,7 +44,8 @@ type Prescription struct {
 	MaxDaily   string   `json:"max_daily,omitempty"`   // the most that may be given in any 24 hours
 	Indication string   `json:"indication,omitempty"`
 	Rate       string   `json:"rate,omitempty"`
-	Time       int64    `json:"time"` // when it was ordered
+	Remarks    string   `json:"remarks,omitempty"` // what else a FHIR order tells whoever gives it, such as "hold if SBP < 100"
+	Time       int64    `json:"time"`              // when it was ordered
 	StartsAt   int64    `json:"starts_at"`
 	EndsAt     int64    `json:"ends_at,omitempty"` // no dose is due from then on
 	// UnreadEvery is the timing of an order of UnknownShape, as it was written.
@@ -131,14 +132,15 @@ func ReadOrder(r *record.Record) Prescription {
 	p := Prescription{
 		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r),
 		Time: At(r), StartsAt: At(r),
-		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"),
+		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"), Remarks: r.Field(fhir.Remarks),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",
 	}
 	p.EveryH = p.readHours("every_h", r.Get("every_h"))
 	p.MinEveryH = p.readHours("min_every_h", r.Get("min_every_h"))
 	p.readPeriod(r.Get("start"), r.Get("end"), r.Zone)
-	if unread := r.Field(fhir.Unread); unread != "" {
+	_, other := withCodedDrug(r)
+	if unread := words.Joined("; ", r.Field(fhir.Unread), words.Labelled("coded as", other)); unread != "" {
 		p.UnreadEvery = words.Joined("; ", p.UnreadEvery, unread)
 		p.unreadFields = words.Joined(", ", p.unreadFields, "timing "+unread)
 	}
@@ -213,7 +215,7 @@ func saysAsNeeded(text string) bool {
 
 // Summary puts the prescription in words, without its dates.
 func (p Prescription) Summary() phrase.Phrase {
-	return phrase.Join(" ", p.inWords(), phrase.When(p.Shape == Once, phrase.Say("order.once")))
+	return phrase.Join(" ", p.inWords(), phrase.When(p.Shape == Once, phrase.Say("order.once")), phrase.Bracketed(p.Remarks))
 }
 
 // inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".

@@ -3,102 +3,116 @@ package fhir
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/clinic/words"
 )
 
-// This file finds what a dosage's text says against its other parts, even if the text is only partly understood.
+// A reading is all that one Dosage says, in its structure and in its words. The two must agree.
+type reading struct {
+	regimen
+	most    string   // the daily maximum
+	remarks []string // words that leave the regimen as it is
+	unread  bool     // something was not understood, or disagreed
 
-var (
-	conditions = strings.Fields("if when whenever case si якщо إذا")
-	// exceptions begin a condition for leaving a dose out or for getting help. The schedule holds until that is met.
-	exceptions = strings.Fields("hold withhold omit skip stop discontinue call notify inform review even suspendre arrêter suspender")
-	// thresholds make a condition of a reason, as in "for temp above 38". After an aim, they say what the drug is to achieve.
-	thresholds = strings.Fields("above below greater higher lower less")
-	aims       = strings.Fields("until keep maintain target goal aim")
-	courtesies = strings.Fields("possible tolerated able posible")
-	// asides come before an amount that is not one dose, such as a maximum or a diluent.
-	asides = strings.Fields("max maximum exceed up total in")
-)
-
-// conditionIn finds whether some words give a drug only if something is so. The condition is bare if nothing comes before it
-// that it could be about instead, as "with food" does in "take with food if it upsets the stomach".
-func conditionIn(all []string) (found, bare bool) {
-	bare = true
-	for i, word := range all {
-		switch rest := all[i+1:]; {
-		case slices.Contains(exceptions, word):
-			return false, false
-		case len(rest) == 0:
-		case slices.Contains(conditions, word) && !slices.Contains(courtesies, rest[0]), word == "for" && !fits(rest[0], "NUMBER") && hasThreshold(rest):
-			return true, bare && !slices.ContainsFunc(rest, func(later string) bool { return slices.Contains(exceptions, later) })
-		}
-		bare = bare && (slices.Contains(fillers, word) || fits(word, "only|in|this|it") || fits(word, "NUMBER") || fits(word, "UNIT"))
-	}
-	return false, false
+	// These are as the structure has them.
+	timed, marked bool // it says when to give the drug; it is marked as needed
+	dose, rate    string
+	routes        []string
 }
 
-func hasThreshold(all []string) bool {
-	for _, word := range all {
-		if slices.Contains(aims, word) || slices.Contains(exceptions, word) {
-			return false
-		}
-		if slices.Contains(thresholds, word) || strings.ContainsAny(word, "<>≤≥") {
-			return true
-		}
+func (r *reading) need(understood bool) { r.unread = r.unread || !understood }
+
+// readDosage joins a Dosage's statements: its timing's repeat and code, its maximums, its text and its advice.
+func (t translation) readDosage(dosage gjson.Result) reading {
+	repeat, understood := repeatOf(dosage.Get("timing.repeat"))
+	r := reading{regimen: repeat, unread: !understood, dose: t.own("dose"), rate: t.own("rate"), routes: readWords(t.own("route"), "").routes}
+	r.asNeeded, r.indication = asNeeded(dosage)
+	r.marked, r.timed = r.asNeeded, r.once || r.every > 0 || r.rate != ""
+	r.readMaximums(dosage)
+	if code := dosage.Get("timing.code"); code.Exists() {
+		r.readCode(code)
 	}
-	return false
+	coded, _ := t.fields[CodedAs].([]string)
+	known := words.Joined(" ", append([]string{t.own("drug"), r.rate, r.indication, Concept(dosage.Get("route"))}, coded...)...)
+	if text := Text(dosage.Get("text")); text != "" {
+		said := readWords(text, known)
+		r.need(said.grasp <= remarked && (!said.conditional || r.marked) && (!said.onEvent || r.once))
+		r.join(text, said)
+	}
+	for _, text := range append(each(dosage.Get("additionalInstruction"), named), Text(dosage.Get("patientInstruction"))) {
+		r.readAdvice(text, readWords(text, known))
+	}
+	r.remarks = append(r.remarks, named(dosage.Get("site")), named(dosage.Get("method")))
+	r.need(!r.asNeeded || dosage.Get("asNeededBoolean").Type != gjson.False)
+	return r
 }
 
-// micrograms gives the size of each unit of mass that a sig may have.
-var micrograms = map[string]float64{"g": 1e6, "gram": 1e6, "mg": 1e3, "milligram": 1e3, "mcg": 1, "ug": 1, "µg": 1, "microgram": 1}
-
-// measure gives an amount in the one unit that is used for all of its kind.
-func measure(n float64, unit string) (float64, string) {
-	unit = strings.TrimSuffix(strings.ToLower(unit), "s")
-	switch {
-	case micrograms[unit] > 0:
-		return n * micrograms[unit], "mcg"
-	case unit == "l":
-		return n * 1000, "ml"
+func (r *reading) readMaximums(dosage gjson.Result) {
+	inAPeriod, atOnce := dosage.Get("maxDosePerPeriod"), quantity(dosage.Get("maxDosePerAdministration"))
+	r.most = quantity(inAPeriod.Get("numerator"))
+	r.need(!inAPeriod.Exists() || duration(inAPeriod.Get("denominator")) == 24)
+	r.need(!dosage.Get("maxDosePerLifetime").Exists())
+	if most, dose := sizeIn(atOnce), sizeIn(r.dose); atOnce != "" {
+		r.need(most.kind != "" && most.kind == dose.kind && dose.high <= most.high)
 	}
-	return n, cmp.Or(map[string]string{"iu": "unit", "tab": "tablet", "cap": "capsule"}[unit], unit)
 }
 
-// givesOtherAmount reports whether a dosage's text has amounts of the same kind as its doseQuantity, and none allows that.
-// A text that counts something, as "2 x 500 mg" does, may give only the strength of each.
-func givesOtherAmount(dosage gjson.Result) bool {
-	const longest, rounding = 500, 1.001
-	text := Text(dosage.Get("text"))
-	n, unit, plain := words.Amount(quantity(orderedAmount(dosage).Get("doseQuantity")))
-	if !plain || len(text) > longest {
-		return false
+// readCode joins a timing's code. Beside a repeat it may be a site's own, with no meaning here. Its words may not.
+func (r *reading) readCode(code gjson.Result) {
+	said, every := readWords(Concept(code), ""), codedInterval(code)
+	r.need(r.add(regimen{every: every}))
+	r.timed = r.timed || every > 0
+	if said.grasp == plain {
+		r.need(r.timed || said.regimen != regimen{})
+		r.join("", said)
+		return
 	}
-	ordered, kind := measure(n, unit)
-	all := wordsOf(text)
-	for _, p := range phrasings {
-		takeOut(all, p.pattern)
+	isFreeText := Text(code) != ""
+	r.need(r.timed && (!isFreeText || said.grasp == remarked && !said.conditional && !said.onEvent))
+	if isFreeText {
+		r.join(Text(code), said)
 	}
-	var said []float64
-	for i, word := range all {
-		if !fits(word, "NUMBER") {
-			continue
-		}
-		after := append(slices.Clone(all[i+1:]), gap, gap, gap)
-		if fits(after[0], "to|-") && fits(after[1], "NUMBER") { // the low end of a range
-			after = after[2:]
-		}
-		typed, err := words.ParseNumber(word)
-		value, of := measure(cmp.Or(numbers[word], typed), after[0])
-		switch {
-		case err != nil && numbers[word] == 0, of != kind && (fits(of, "x|tablet|capsule|vial|ampoule|puff|sachet") || fits(of, "NUMBER")):
-			return false
-		case of == kind && !fits(after[1], "per|/") && (i == 0 || !slices.Contains(asides, all[i-1])):
-			said = append(said, value)
-		}
+}
+
+// readAdvice joins advice, which may be about anything. It is passed over only if nothing in it could change the order.
+func (r *reading) readAdvice(text string, said sig) {
+	dosing := len(said.doses) > 0
+	r.need(said.grasp != unread && (r.marked || !said.onlyIf && !(said.conditional && dosing)))
+	if said.grasp == plain && said.asNeeded && said.saysHow { // "with food if needed"
+		said.grasp = remarked
 	}
-	return len(said) > 0 && !slices.Contains(all, "divided") && (ordered*rounding < slices.Min(said) || ordered > slices.Max(said)*rounding)
+	if said.grasp <= remarked || said.instructs || dosing || said.lasts > 0 || said.mostDaily != "" || said.mostDoses > 0 {
+		if !dosing { // "rinse the mouth"
+			said.routes = nil
+		}
+		r.join(text, said)
+		return
+	}
+	r.need(r.timed)
+	r.remarks = append(r.remarks, text)
+}
+
+// join takes in words that are about the drug.
+func (r *reading) join(text string, said sig) {
+	// "For pain" may be a condition, and "125 ml/h" is no dose.
+	standsAlone := said.grasp == plain && (!said.givesReason || r.asNeeded || said.asNeeded) && (!said.givesRate || r.rate != "")
+	if !standsAlone {
+		r.need(r.timed && (!said.asNeeded || r.marked))
+		said.indication = ""
+	}
+	if (!standsAlone || said.saysHow) && text != r.dose {
+		r.remarks = append(r.remarks, text)
+	}
+	r.need(r.add(said.regimen) && (!said.rangeOnly || r.asNeeded))
+	r.need(said.lasts == 0 || said.lasts >= 24 || r.every > 0 && said.lasts > r.every) // or it may be how long one dose takes
+	r.need(said.allow(sizeIn(r.dose), sizeIn(r.rate), r.every))
+	r.need(len(said.routes) == 0 || len(r.routes) == 0 || slices.Contains(said.routes, r.routes[0]))
+	most, known := said.maximum(r.dose)
+	r.need(known && !sizeIn(most).excludes(sizeIn(r.most)))
+	if most != "" && r.most != "" && sizeIn(most).kind != sizeIn(r.most).kind {
+		r.remarks = append(r.remarks, text)
+	}
+	r.most = cmp.Or(r.most, most)
 }

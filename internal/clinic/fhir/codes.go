@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -32,6 +33,11 @@ var substances = map[string]map[string]string{
 // codedSubstance gives the name of a concept's first code that is among the substances.
 func codedSubstance(concept gjson.Result) string {
 	return firstCoded(concept, func(system, code string) string { return substances[system][code] })
+}
+
+// codedNames gives all that a concept's codings call it: the name of a known code, and each display.
+func codedNames(concept gjson.Result) []string {
+	return slices.DeleteFunc(append([]string{codedSubstance(concept)}, each(concept.Get("coding.#.display"), Text)...), func(name string) bool { return name == "" })
 }
 
 func firstCoded(concept gjson.Result, find func(system, code string) string) string {
@@ -69,7 +75,7 @@ var frequencies = map[string]float64{
 // codedInterval gives the hours between doses that a timing's code stands for, or zero.
 func codedInterval(concept gjson.Result) (hours float64) {
 	for _, written := range append(each(concept.Get("coding.#.code"), Text), named(concept)) {
-		if said := readWords(written, ""); said.understood && said.every > 0 {
+		if said := readWords(written, ""); said.grasp == plain && said.every > 0 {
 			return said.every
 		} else if strings.EqualFold(written, "WK") {
 			return frequencies["weekly"]

@@ -6,7 +6,8 @@
 //  1. The resource is stored as it came, and translated whenever it becomes a record. So it reads the same whichever way
 //     it came in, and whichever release stored it.
 //  2. A Lifeboat field that the body gives is never overridden.
-//  3. What is not understood of an order's timing is given in words, as Unread, and never dropped or guessed.
+//  3. Nothing that an order says is dropped or guessed. Its words and its structure are both read. If they disagree, or either
+//     is not understood, all of it is given in words, as Unread.
 //
 // A resource's id, status, intent and meta need no translating. Package record joins the versions of one resource by them.
 package fhir
@@ -26,6 +27,8 @@ import (
 // The fields that only a translation gives.
 const (
 	Unread     = "unread_timing" // an order's timing, in words, if it was not understood
+	Remarks    = "remarks_given" // an order's words that leave its timing as it is, and that whoever gives it must read
+	CodedAs    = "coded_as"      // a list of the names that a drug's codings give it, beside its own words
 	Request    = "request_id"    // the id of the order that a dose names, which may be that of its own system
 	Began      = "began"         // the start of a dose that took some time
 	Ended      = "ended"         // and its end
@@ -109,12 +112,17 @@ func (t translation) timeOfCare() string {
 
 // annotations finds what any resource may have: its notes, and who took part.
 func (t translation) annotations() {
-	if !strings.HasPrefix(t.get("meta.tag.0.system").Str, "urn:lifeboat:") { // whose own exports only repeat the record's line there
-		t.addNote(each(t.get("note.#.text"), Text)...)
-	}
+	t.addNote(t.notes()...)
 	if names := append(each(t.get("performer.#.actor.display"), Text), each(t.get("requester.display"), Text)...); len(names) > 0 {
 		t.fields[Performers] = names
 	}
+}
+
+func (t translation) notes() []string {
+	if strings.HasPrefix(t.get("meta.tag.0.system").Str, "urn:lifeboat:") { // whose own exports only repeat the record's line there
+		return nil
+	}
+	return each(t.get("note.#.text"), Text)
 }
 
 func (t translation) addNote(notes ...string) {

@@ -124,14 +124,16 @@ func TestATimingThatIsNotUnderstoodIsNeverGuessedAndIsGivenInWords(t *testing.T)
 func TestAnAllergysCodesAndNegationsAreRead(t *testing.T) {
 	const snomed = `"code":{"coding":[{"system":"http://snomed.info/sct","code":%s}]}`
 	for body, want := range map[string]string{
-		fmt.Sprintf(snomed, `"716186003","display":"No known allergy (situation)"`): "substance=no known allergies",
-		fmt.Sprintf(snomed, `"409137002"`):                                          "substance=no known allergies",
-		fmt.Sprintf(snomed, `"429625007","display":"No known food allergy"`):        "substance=food verificationStatus=refuted",
-		fmt.Sprintf(snomed, `"1631000175102"`):                                      "substance=not asked",
-		fmt.Sprintf(snomed, `"91936005"`):                                           "substance=penicillin",
-		`"code":{"coding":[{"system":"urn:local","code":"723"}]}`:                   "",
-		`"code":{"text":"Eggs"},"category":["food"]`:                                "substance=Eggs category=no_drug",
-		`"code":{"text":"Gelatin"},"category":["food","medication"]`:                "substance=Gelatin",
+		fmt.Sprintf(snomed, `"716186003","display":"No known allergy (situation)"`):                                                             "substance=no known allergies",
+		fmt.Sprintf(snomed, `"409137002"`):                                                                                                      "substance=no known allergies",
+		fmt.Sprintf(snomed, `"429625007","display":"No known food allergy"`):                                                                    "substance=food verificationStatus=refuted",
+		fmt.Sprintf(snomed, `"1631000175102"`):                                                                                                  "substance=not asked",
+		fmt.Sprintf(snomed, `"91936005"`):                                                                                                       "substance=penicillin",
+		`"code":{"coding":[{"system":"urn:local","code":"723"}]}`:                                                                               "",
+		`"code":{"text":"NKDA","coding":[{"display":"No known drug allergy"}]}`:                                                                 "substance=NKDA",
+		`"code":{"text":"Penicillin","coding":[{"display":"Drug allergy (disorder)"},{"display":"Allergy to penicillin"}]}`:                     "substance=Penicillin",
+		`"code":{"text":"Eggs"},"category":["food"]`:                                                                                            "substance=Eggs category=no_drug",
+		`"code":{"text":"Gelatin"},"category":["food","medication"]`:                                                                            "substance=Gelatin",
 		fmt.Sprintf(snomed, `"716186003"`) + `,"reaction":[{"substance":{"text":"codeine"},"manifestation":[{"coding":[{"display":"Rash"}]}]}]`: "substance=codeine reaction=Rash",
 	} {
 		if got := fields("allergy", "{"+body+"}", "substance", "reaction", "category", "verificationStatus"); got != want {

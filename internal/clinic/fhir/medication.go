@@ -13,13 +13,20 @@ import (
 
 // request translates a MedicationRequest. One in several steps has each step's amount, and its timing is not understood.
 func (t translation) request() {
-	t.set("drug", t.drug())
+	t.medication()
 	steps := t.get("dosageInstruction")
 	t.dosing(steps, orderedAmount)
 	switch n := len(steps.Array()); {
 	case n == 0 || t.get("every_h").Exists():
 	case n > 1 || !t.timing(steps.Array()[0]):
 		t.set(Unread, words.Joined("; then ", each(steps, timingInWords)...))
+	}
+	for _, note := range t.notes() {
+		if changesTiming(note) {
+			t.set(Unread, words.Joined("; ", cmp.Or(t.own(Unread), words.Joined("; then ", each(steps, timingInWords)...)), note))
+		} else {
+			t.set(Remarks, words.Joined("; ", t.own(Remarks), note))
+		}
 	}
 	// FHIR forbids acting on a resource whose modifiers are not understood.
 	if modifiers := append(each(t.get("modifierExtension.#.url"), Text), each(steps.Get("0.modifierExtension.#.url"), Text)...); len(modifiers) > 0 {
@@ -42,7 +49,7 @@ func orderedAmount(dosage gjson.Result) gjson.Result {
 
 // administration translates a MedicationAdministration.
 func (t translation) administration() {
-	t.set("drug", t.drug())
+	t.medication()
 	t.dosing(t.get("dosage"), func(dosage gjson.Result) gjson.Result { return dosage })
 	t.set("reason", words.Joined(", ", each(t.get("statusReason"), Concept)...))
 	t.set(Began, Text(t.get("effectivePeriod.start")))
@@ -56,18 +63,22 @@ func (t translation) administration() {
 	}
 }
 
-// drug names the medication. If it has no words and no code that is known, it is shown by what someone can look up.
-func (t translation) drug() string {
+// medication names the drug. If it has no words and no code that is known, it is shown by what someone can look up.
+func (t translation) medication() {
 	concept, reference := t.get("medicationCodeableConcept"), Text(t.get("medicationReference.reference"))
-	if name := cmp.Or(named(concept), Text(t.get("medicationReference.display")), codedSubstance(concept)); name != "" {
-		return name
-	}
+	display := Text(t.get("medicationReference.display"))
+	name, coded := cmp.Or(named(concept), display, codedSubstance(concept)), codedNames(concept)
 	for _, resource := range t.get("contained").Array() {
 		if code := resource.Get("code"); "#"+resource.Get("id").Str == reference {
-			return cmp.Or(named(code), codedSubstance(code), Concept(code), reference)
+			name = cmp.Or(name, named(code), codedSubstance(code), Concept(code))
+			coded = slices.Concat(coded, []string{Text(code)}, codedNames(code), each(resource.Get("ingredient.#.itemCodeableConcept"), substanceIn))
+			break
 		}
 	}
-	return cmp.Or(reference, Concept(concept))
+	t.set("drug", cmp.Or(name, reference, Concept(concept)))
+	if coded = slices.DeleteFunc(coded, func(other string) bool { return other == "" || strings.EqualFold(other, t.own("drug")) }); len(coded) > 0 {
+		t.fields[CodedAs] = coded
+	}
 }
 
 // dosing finds the amount, the rate and the route of some dosages. Steps that differ in their route have none.
@@ -82,7 +93,7 @@ func (t translation) dosing(dosages gjson.Result, amountIn func(gjson.Result) gj
 		return cmp.Or(quantity(amount.Get("rateQuantity")), quantityRange(amount.Get("rateRange")), ratio(amount.Get("rateRatio")))
 	})...))
 	routes := slices.Compact(each(dosages, func(d gjson.Result) string {
-		return cmp.Or(route(d.Get("route")), readWords(Text(d.Get("text")), drug).route)
+		return cmp.Or(route(d.Get("route")), readWords(Text(d.Get("text")), drug).route())
 	}))
 	if len(routes) == 1 {
 		t.set("route", routes[0])
@@ -104,10 +115,10 @@ func remarksOf(dosage gjson.Result) string {
 func route(concept gjson.Result) string {
 	written := Concept(concept)
 	said := readWords(written+" "+firstCoded(concept, func(_, code string) string { return words.Routes[strings.ToLower(code)] }), "")
-	if said.route == "" || slices.ContainsFunc([]string{"infusion", "drip", "left", "right"}, func(detail string) bool {
+	if said.route() == "" || slices.ContainsFunc([]string{"infusion", "drip", "left", "right"}, func(detail string) bool {
 		return strings.Contains(strings.ToLower(written), detail)
 	}) {
 		return written
 	}
-	return said.route
+	return said.route()
 }

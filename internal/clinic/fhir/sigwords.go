@@ -13,24 +13,50 @@ import (
 
 var abbreviations = strings.NewReplacer(
 	"(s)", "s", "p.r.n", "prn", "b.i.d", "bid", "t.i.d", "tid", "q.i.d", "qid", "p.o", "po", "per os", "po", "i.v", "iv", "i.m", "im", "s.c", "sc",
-	";", " ", ":", " ", "=", " ", "(", " ", ")", " ", "-", " - ",
+	"max.", "max ", "q.", "q ", " per kg", "/kg", "ml per hour", "ml/h", "/day", " per day", "/jour", " per day", "/día", " per day", "×", " x ",
+	";", " , ", "\n", " , ", "،", " , ", ":", " ", "=", " ", "(", " ", ")", " ", "-", " - ", "–", " - ", "<", " < ", ">", " > ", "≤", " ≤ ", "≥", " ≥ ",
 )
 
-// wordsOf gives a text's words in small letters. A number is parted from its unit, so that "q8h" is three words.
+// pause stands for a comma, a semicolon or a full stop.
+const pause = ","
+
+// wordsOf gives a text's words in small letters, each in the spelling of its synonyms.
 func wordsOf(text string) (all []string) {
-	for word := range strings.FieldsSeq(abbreviations.Replace(strings.ToLower(words.PlainDigits(text)))) {
-		word = strings.TrimRight(word, ".,")
-		if len(word) > 1 && (word[0] == 'q' || word[0] == 'x') && isNumber(word[1:2]) {
-			all, word = append(all, word[:1]), word[1:]
+	for written := range strings.FieldsSeq(abbreviations.Replace(strings.ToLower(words.PlainDigits(text)))) {
+		word := strings.TrimRight(written, ".,")
+		if n := len(all); n == 0 || numbers[word] == 0 || countOf(all[n-1]) != numbers[word] { // "8 (eight)" is one number
+			all = append(all, partsOf(word)...)
 		}
-		if rest := strings.TrimLeft(word, words.Digits+".,"); isNumber(word) {
-			all, word = append(all, word[:len(word)-len(rest)]), rest
+		if word != written {
+			all = append(all, pause)
 		}
-		if word != "" {
-			all = append(all, word)
+	}
+	for _, synonym := range synonyms {
+		for i, n := find(all, synonym[0], 0); n > 0; i, n = find(all, synonym[0], i+1) {
+			all = slices.Replace(all, i, i+n, strings.Fields(synonym[1])...)
 		}
 	}
 	return all
+}
+
+// partsOf parts a number from its unit, so that "q8h" is three words, and "1g/8h" is "1 g per 8 h". It parts "IV/IM" too.
+func partsOf(word string) []string {
+	head, tail, _ := strings.Cut(word, "/")
+	switch rest := strings.TrimLeft(word, words.Digits+".,"); {
+	case word == "":
+		return nil
+	case word == "1/2" || word == "½" || word == "half":
+		return []string{"0.5"}
+	case len(word) > 1 && (word[0] == 'q' || word[0] == 'x') && isNumber(word[1:]):
+		return append([]string{word[:1]}, partsOf(word[1:])...)
+	case isNumber(word):
+		return append([]string{word[:len(word)-len(rest)]}, partsOf(rest)...)
+	case isNumber(tail) && (tail == "24" || hoursOf(1, strings.TrimLeft(tail, words.Digits)) > 0):
+		return slices.Concat(partsOf(head), []string{"per"}, partsOf(tail))
+	case routeOf(head) != "" && routeOf(tail) != "":
+		return []string{head, "or", tail}
+	}
+	return []string{word}
 }
 
 func isNumber(word string) bool { return word != "" && words.Only(word[:1], words.Digits) }
@@ -45,7 +71,7 @@ func countOf(word string) float64 {
 	return cmp.Or(numbers[word], float64(n))
 }
 
-var units = strings.Fields("mg g gram mcg µg ug microgram milligram ml l unit iu mmol meq tab tablet cap capsule puff drop sachet vial ampoule suppository")
+var units = strings.Fields("mg g gram mcg µg ug microgram milligram ml l unit iu mmol meq tab tablet cap capsule puff drop sachet vial ampoule suppository spray")
 
 // fits reports whether a word is what one part of a pattern asks for. That is a class in capitals, or any of some words between bars.
 func fits(word, part string) bool {
@@ -61,7 +87,12 @@ func fits(word, part string) bool {
 		hours, counted := timeIn(word)
 		return (hours == 0 || hours < 24 && !counted) && slices.Contains(units, strings.TrimSuffix(unit, "s"))
 	}
-	return slices.Contains(strings.Split(part, "|"), word)
+	for choice := range strings.SplitSeq(part, "|") {
+		if choice == word {
+			return true
+		}
+	}
+	return false
 }
 
 // timeIn gives the unit of time, in hours, that ends a word such as "ml/h", and whether a number counts it, as in "g/8h".
@@ -81,14 +112,29 @@ func speaksOfRate(word string) bool {
 // gap stands where a phrase was taken out, and keeps the words on either side apart.
 const gap = ""
 
+// find gives the place and the length of the first run of words that fits a pattern, from a place on. The length is zero if none does.
+func find(all []string, pattern string, from int) (at, length int) {
+	for at = from; at < len(all); at++ {
+		length = 0
+		for part := range strings.SplitSeq(pattern, " ") {
+			if at+length == len(all) || !fits(all[at+length], part) {
+				length = 0
+				break
+			}
+			length++
+		}
+		if length > 0 {
+			return at, length
+		}
+	}
+	return 0, 0
+}
+
 // takeOut gives each run of words that fits a pattern, and leaves gaps in their place.
 func takeOut(all []string, pattern string) (found [][]string) {
-	parts := strings.Fields(pattern)
-	for i := 0; i+len(parts) <= len(all); i++ {
-		if run := all[i : i+len(parts)]; slices.EqualFunc(run, parts, fits) {
-			found = append(found, slices.Clone(run))
-			clear(run)
-		}
+	for i, n := find(all, pattern, 0); n > 0; i, n = find(all, pattern, i+n) {
+		found = append(found, slices.Clone(all[i:i+n]))
+		clear(all[i : i+n])
 	}
 	return found
 }

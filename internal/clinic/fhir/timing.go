@@ -30,28 +30,23 @@ func (r *regimen) add(other regimen) bool {
 	return agree
 }
 
-// contradicts reports whether words that are only partly understood give another interval, or say that doses may be left out.
-func (r *regimen) contradicts(said sig) bool {
-	trial := *r
-	return !trial.add(regimen{every: said.every}) && !said.rangeOnly || (said.asNeeded || said.conditional) && !r.asNeeded
-}
-
 // timing translates when to give one Dosage. It reports whether it understood all of that, and otherwise sets nothing.
 func (t translation) timing(dosage gjson.Result) bool {
-	r, understood := t.regimen(dosage)
-	bounds, most := dosage.Get("timing.repeat.boundsPeriod"), dosage.Get("maxDosePerPeriod")
+	r := t.readDosage(dosage)
+	bounds := dosage.Get("timing.repeat.boundsPeriod")
 	start, end := cmp.Or(dosage.Get("timing.event.0").String(), bounds.Get("start").String()), bounds.Get("end").String()
-	if end == "" && r.lasts > 0 {
+	if r.lasts > 0 {
 		// With no date of its own, a course would begin afresh whenever it was sent again.
-		end = endOf(cmp.Or(start, t.own("at")), r.lasts)
-		understood = understood && end != ""
+		byLength := endOf(cmp.Or(start, t.own("at")), r.lasts)
+		end = cmp.Or(end, byLength)
+		r.need(byLength != "" && r.endsAlike(end, byLength))
 	}
 	switch {
-	case !understood, len(dosage.Get("timing.event").Array()) > 1, most.Exists() && duration(most.Get("denominator")) != 24:
+	case r.unread, len(dosage.Get("timing.event").Array()) > 1:
 		return false
 	case r.once && (r.asNeeded || r.every > 0): // no shape is for at most one dose, if needed
 		return false
-	case r.rangeOnly && !r.asNeeded, t.own("rate") == "" && givesOtherAmount(dosage):
+	case r.rangeOnly && !r.asNeeded:
 		return false
 	case end != "" && r.every == 0 && !r.once && !r.asNeeded && t.own("rate") == "": // a course, with no word of how often
 		return false
@@ -61,38 +56,29 @@ func (t translation) timing(dosage gjson.Result) bool {
 		t.set("indication", r.indication)
 	}
 	t.set("every_h", r.every)
-	t.set("max_daily", quantity(most.Get("numerator")))
+	t.set("max_daily", r.most)
 	t.set("start", start)
 	t.set("end", end)
+	t.set(Remarks, words.Joined("; ", slices.Compact(r.remarks)...))
 	return true
 }
 
-// regimen joins a Dosage's three statements. Words that are not understood could be a timing, unless the others give one.
-func (t translation) regimen(dosage gjson.Result) (r regimen, understood bool) {
-	r, understood = repeatOf(dosage.Get("timing.repeat"))
-	r.asNeeded, r.indication = asNeeded(dosage)
-	counted := r.once
-	timed := counted || r.every > 0
-	if code := dosage.Get("timing.code"); code.Exists() && !counted {
-		said := readWords(Concept(code), "")
-		coded := regimen{every: codedInterval(code)}
-		understood = understood && (!said.understood || coded.add(regimen{every: said.every}))
-		said.every = coded.every
-		understood = r.add(said.regimen) && understood && (timed || said.every > 0 || said.understood && said.regimen != regimen{})
-		timed = timed || said.every > 0
+// endsAlike reports whether two ends of a course differ by no more than rounding does: to a dose, or to a day.
+func (r *regimen) endsAlike(a, b string) bool {
+	slack := r.every
+	if r.lasts >= 48 {
+		slack = max(slack, 24)
 	}
-	for _, text := range append(each(dosage.Get("additionalInstruction"), named), Text(dosage.Get("text")), Text(dosage.Get("patientInstruction"))) {
-		switch said := readWords(text, t.own("drug")+" "+t.own("rate")+" "+r.indication); {
-		case !said.understood || said.givesReason && !r.asNeeded && !said.asNeeded, // "for pain" may be a condition
-			said.givesRate && t.own("rate") == "":
-			// Advice to the patient may be about anything, but the dosage's own text is about the drug.
-			aboutDrug := said.onlyIf || text == Text(dosage.Get("text"))
-			understood = understood && timed && (!aboutDrug || !r.contradicts(said))
-		case !counted:
-			understood = r.add(said.regimen) && understood
+	instant := func(end string) time.Time {
+		if day, err := time.Parse(time.DateOnly, end); err == nil {
+			slack = max(slack, 24)
+			return day.AddDate(0, 0, 1)
 		}
+		at, _ := time.Parse(time.RFC3339, end) // the zero time is like no other
+		return at
 	}
-	return r, understood && (!r.asNeeded || dosage.Get("asNeededBoolean").Type != gjson.False)
+	apart := instant(a).Sub(instant(b)).Abs().Hours()
+	return apart <= slack
 }
 
 // asNeeded reads whether a Dosage is marked as needed, and what for, by R4's names or R5's.
@@ -105,7 +91,8 @@ func asNeeded(dosage gjson.Result) (marked bool, reason string) {
 // Nor is a number of doses other than one, since nothing here ends an order by counting them.
 func repeatOf(repeat gjson.Result) (r regimen, understood bool) {
 	if count := repeat.Get("count"); count.Exists() {
-		return regimen{once: true}, count.Int() == 1 && repeat.Get("countMax").Int() <= 1
+		timed := repeat.Get("timeOfDay").Exists() || repeat.Get("dayOfWeek").Exists() || repeat.Get("when").Exists()
+		return regimen{once: true}, count.Int() == 1 && repeat.Get("countMax").Int() <= 1 && !timed
 	}
 	understood = repeat.IsObject() || !repeat.Exists()
 	periodic := false
@@ -158,6 +145,7 @@ func timingInWords(dosage gjson.Result) string {
 		words.Labelled("from", field("boundsPeriod.start")), words.Labelled("until", field("boundsPeriod.end")),
 		words.Labelled("for", cmp.Or(quantity(repeat.Get("boundsDuration")), quantityRange(repeat.Get("boundsRange")))),
 		words.Labelled("at most", ratio(dosage.Get("maxDosePerPeriod"))),
+		words.Around("at most ", quantity(dosage.Get("maxDosePerAdministration")), " at once"), words.Around("at most ", quantity(dosage.Get("maxDosePerLifetime")), " in all"),
 	}
 	if needed {
 		parts = append(parts, words.Joined(" ", "as needed", words.Labelled("for", reason)))

@@ -55,7 +55,7 @@ func (h History) markOverruled(struck map[event.ID]bool) map[*Record]*Record {
 func (r *Record) SaysTheSameAs(other *Record) bool {
 	return !slices.ContainsFunc([]string{
 		"status", "dose", "rate", "at", "drug", "route", "order", "given", "intent", "doNotPerform", "shape", "every_h", "min_every_h",
-		"max_daily", "start", "end", fhir.Unread, fhir.Request, fhir.Ended,
+		"max_daily", "start", "end", fhir.Unread, fhir.Remarks, fhir.Request, fhir.Ended,
 	}, func(field string) bool { return !strings.EqualFold(r.Field(field), other.Field(field)) })
 }
 
