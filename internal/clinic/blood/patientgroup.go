@@ -26,22 +26,22 @@ func Groupings(h record.History) (found record.History) {
 // currentGroups is current, for groupings. An arrival replaces no group that is given, since it may be somebody else's,
 // and nobody's group changes between two stays.
 func currentGroups(k record.Knowledge, groupings record.History) record.History {
-	unreplaced := k.Current(groupings)
+	unreplaced := k.CurrentDetail(groupings)
 	fromPaper := newGroupsFromPaper(k, groupings)
 	k.BlindArrivals = true
-	return slices.DeleteFunc(record.Weave(k.Current(groupings), fromPaper), func(r *record.Record) bool {
+	return slices.DeleteFunc(record.Weave(k.CurrentDetail(groupings), fromPaper), func(r *record.Record) bool {
 		return words.IsUnknown(writtenGroup(r)) && (!slices.Contains(unreplaced, r) || len(fromPaper) > 0 && r.Before(fromPaper.Last()))
 	})
 }
 
-// newGroupsFromPaper gives the backdated arrivals with a group that nobody has yet given, or written knowing. A change that is
+// newGroupsFromPaper gives the backdated registrations with a group that nobody has yet given, or written knowing. A change that is
 // dated later was not about those, as it may have been about a paper that repeats an earlier record.
 func newGroupsFromPaper(k record.Knowledge, groupings record.History) (found record.History) {
 	groupings = record.Tail(groupings, record.LeastReach)
 	for i, r := range groupings {
 		repeats := func(earlier *record.Record) bool { return SameGroup(writtenGroup(earlier), writtenGroup(r)) }
 		changes := func(later *record.Record) bool { return !later.Admits() && k.Saw(later, r) }
-		if r.Admits() && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
+		if (r.Admits() || r.Origin() == "") && r.DoneEarlier() && !words.IsUnknown(writtenGroup(r)) && !slices.ContainsFunc(groupings[:i], repeats) && !slices.ContainsFunc(groupings[i+1:], changes) {
 			found = append(found, r)
 		}
 	}
