@@ -79,7 +79,8 @@ func (r *reading) readCode(code gjson.Result) {
 // readAdvice joins advice, which may be about anything. It is passed over only if nothing in it could change the order.
 func (r *reading) readAdvice(text string, said sig) {
 	dosing := len(said.doses) > 0
-	r.need(said.grasp != unread && (r.marked || !said.onlyIf && !(said.conditional && dosing)))
+	conditional := said.onlyIf || said.conditional && dosing
+	r.need(said.grasp != unread && (r.marked || !conditional))
 	if said.grasp == plain && said.asNeeded && said.saysHow { // "with food if needed"
 		said.grasp = remarked
 	}
