@@ -13,7 +13,7 @@ test("order sets, critical limits and the bar of buttons", async (t) => {
   const tables = {
     "order-sets":
       "Wound | paracetamol | 1 g | IV | now\nWound | cefazolin | 2 g | IV | now\nWound | morphine | | IV | every 4 h\nWound | ondansetron | 4 mg | IV | once",
-    tests: "hb | Blood count | g/L | 70\nTroponin | Heart | ng/L | | 50",
+    tests: "hb | Blood count | g/L | 70\nTroponin | Heart | ng/L | | 50\npH | Blood gas | | 7.2 | 7.6",
   };
   for (const [name, table] of Object.entries(tables)) {
     writeFileSync(join(site.folder, name), table);
@@ -71,6 +71,15 @@ test("order sets, critical limits and the bar of buttons", async (t) => {
   await phone.sees("Troponin could not be checked against its critical limits.");
   await phone.goOn();
   await phone.sees(/A result needs attention now: .*Critical: Haemoglobin/);
+  await eventually(() => assert.ok(site.events().some(({ body }) => body.test === "hb" && body.result === "50 g/L")));
+
+  await phone.record("Lab or X-ray", { "Blood gas": true });
+  await phone.press("Result");
+  await phone.fill({ pH: "7.050", Troponin: "6.500" });
+  await phone.press("Record");
+  await phone.sees("Troponin could not be checked against its critical limits.");
+  await phone.goOn();
+  await eventually(() => assert.ok(site.events().some(({ body }) => String(body.critical) === "pH")));
 
   for (const end of [0, 1e6]) {
     await phone.page.locator("#screen").evaluate((screen, top) => screen.scrollTo(0, top), end);

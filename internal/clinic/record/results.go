@@ -1,6 +1,9 @@
 package record
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/model/event"
@@ -24,11 +27,23 @@ func MayBeAwaited(e *event.Entry) bool {
 	return (kind == KindLabs || kind == KindXRay) && (event.BodyField(e.Body, FieldCritical).Exists() || event.BodyField(e.Body, FieldRequest).Exists())
 }
 
-// IsCritical reports whether its author marked a result as one that the ward must be told of.
+// IsCritical reports whether its author marked a result as one that the ward must be told of. Any mark does but a plain no.
 func (r *Record) IsCritical() bool {
-	if !r.IsReport() {
-		return false
+	return r.IsReport() && slices.ContainsFunc(r.Get(FieldCritical).Array(), func(mark gjson.Result) bool {
+		return !says(mark, "", "false", "no", "n", "none", "0", "{}")
+	})
+}
+
+// CriticalTests gives the tests that a critical result's mark names, if it names any.
+func (r *Record) CriticalTests() (tests []string) {
+	for _, mark := range Head(r.Get(FieldCritical).Array(), LeastReach) {
+		if !says(mark, "true", "yes", "y", "1") {
+			tests = append(tests, AsWritten(mark))
+		}
 	}
-	mark := r.Get(FieldCritical)
-	return mark.Type == gjson.True || mark.IsArray() && len(mark.Array()) > 0
+	return tests
+}
+
+func says(mark gjson.Result, answers ...string) bool {
+	return slices.Contains(answers, strings.ToLower(strings.TrimSpace(mark.String())))
 }

@@ -49,3 +49,36 @@ func TestACriticalResultAlertsUntilItIsAcknowledgedOrCorrected(t *testing.T) {
 	w.write("acknowledge", `{"alert":%q}`, wantOpen(1)[0].ID)
 	wantOpen(0)
 }
+
+func (w *ward) openAlerts(kind string) (n int) {
+	p, _ := clinic.Site{Read: w.Read}.Patient("P") // reading a story cannot fail
+	for _, alert := range p.Alerts {
+		if alert.Kind == kind && !alert.Acknowledged {
+			n++
+		}
+	}
+	return n
+}
+
+func TestACriticalResultOutlastsItsStay(t *testing.T) {
+	w := newWard(t)
+	w.write("lab_panel", `{"potassium":"7.1","critical":["potassium"]}`)
+	w.write("discharge", `{"outcome":"home"}`)
+	w.write("register", `{"admit":true,"ward":"A"}`)
+	p, err := clinic.Site{Read: w.Read}.Patient("P")
+	if err != nil || len(p.Stays) != 2 || w.openAlerts(record.AlertCritical) != 1 || len(p.AwaitedResults()) != 1 {
+		t.Errorf("got %+v, %v; want one alert and its result, in a second stay", p.Alerts, err)
+	}
+}
+
+func TestAnyMarkButANoMakesAResultCritical(t *testing.T) {
+	for mark, want := range map[string]int{
+		`"potassium"`: 1, `"true"`: 1, `"Yes"`: 1, `1`: 1, `{"potassium":true}`: 1, `false`: 0, `"false"`: 0, `"No"`: 0, `0`: 0, `""`: 0, `null`: 0, `[]`: 0,
+	} {
+		w := newWard(t)
+		w.write("lab_panel", `{"potassium":"7.1","critical":%s}`, mark)
+		if got := w.openAlerts(record.AlertCritical); got != want {
+			t.Errorf("%s raises %d alerts, want %d", mark, got, want)
+		}
+	}
+}

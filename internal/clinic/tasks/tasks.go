@@ -34,6 +34,9 @@ const (
 	Other        = "other"
 )
 
+// FieldAnswered marks a record by which a referral closes a request that had a result. Any other that closes one cancels it.
+const FieldAnswered = "answered"
+
 // outlastStay are the kinds that a patient who comes back still has.
 var outlastStay = []string{Tourniquet, Packs, Theatre}
 
@@ -102,12 +105,8 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 			open.Observe(r)
 		case r.Kind == record.KindSurgery:
 			open.Recorded = append(open.Recorded, afterOperation(r)...)
-		case r.Kind == record.KindLabs:
-			done[closing{Lab, r.Ref(record.FieldRequest)}] = true
-		case r.Kind == record.KindXRay:
-			done[closing{XRay, r.Ref(record.FieldRequest)}] = true
-		case r.Kind == record.KindTask && r.Field("done") != "":
-			done[closing{KindOf(r), r.Ref("done")}] = true
+		case r.IsReport(), r.Kind == record.KindTask && r.Field("done") != "":
+			done[closing{KindOf(r), ClosedBy(r)}] = true
 		case r.Kind == record.KindTask && (inLastStay(r) || slices.Contains(outlastStay, KindOf(r))):
 			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), careTime(r), "due"))
 		}
@@ -169,11 +168,28 @@ func careTime(r *record.Record) int64 { return r.NoLaterThanStamp(r.CareTime()) 
 
 // KindOf gives the kind of task that a record opens or closes.
 func KindOf(r *record.Record) string {
+	switch r.Kind {
+	case record.KindLabs:
+		return Lab
+	case record.KindXRay:
+		return XRay
+	}
 	kind := event.PlainName(r.Field("task"))
 	if _, known := dueAfter[kind]; known {
 		return kind
 	}
 	return Other
+}
+
+// ClosedBy gives the record whose task a record closes, or zero. A result closes the request that it names.
+func ClosedBy(r *record.Record) event.ID {
+	switch {
+	case r.IsReport():
+		return r.Ref(record.FieldRequest)
+	case r.Kind == record.KindTask:
+		return r.Ref("done")
+	}
+	return event.ID{}
 }
 
 func newTask(r *record.Record, kind, text string, since int64, dueField string) Task {
@@ -245,6 +261,9 @@ func Describe(r *record.Record) phrase.Phrase {
 		tests = append(tests, phrase.Term("test", test))
 	}
 	what := phrase.Join(phrase.Comma, phrase.List(phrase.Comma, tests), r.Field("text"))
+	if r.Field(FieldAnswered) == "true" {
+		return phrase.Join(phrase.Colon, phrase.Label("task.done", Other), what)
+	}
 	if r.Field("done") != "" {
 		return phrase.Join(phrase.Colon, phrase.Label("task.done", KindOf(r)), what)
 	}

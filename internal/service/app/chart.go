@@ -79,7 +79,7 @@ func (a *App) chart(q Query) Chart {
 
 func (a *App) trim(p clinic.Patient, q Query) Chart {
 	taken, received := photos(p.Timeline), referral.ReceivedBy(&p)
-	items := itemsOf(&p)
+	items, awaited := itemsOf(&p), p.AwaitedResults()
 	page := a.page(p.Chains, &p.Timeline, p.Alerts, q)
 	if p.Records == 0 && page.Complete {
 		page.Lacks = phrase.Say("lacks.noRecord")
@@ -106,7 +106,7 @@ func (a *App) trim(p clinic.Patient, q Query) Chart {
 	}
 	chart := Chart{Patient: p, Page: page, Photos: taken, Received: received, Tasks: a.tasksOf(p.Summary), RepeatMin: p.Open.ShortestInterval().Minutes()}
 	chart.Items, chart.Fluids = items, daysFluids(&p, a.siteNow())
-	chart.Labs = a.dated(flowsheet.LatestResults(p.LastStay.Records)...)
+	chart.Labs = a.dated(flowsheet.LatestResults(append(awaited, p.LastStay.Records...))...)
 	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
 	chart.Unheard = unheardOf(doubt.Silences)
 	return chart

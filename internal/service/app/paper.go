@@ -62,7 +62,7 @@ func (a *App) paper(key string) Paper {
 	}
 	paper.Operations = a.dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
 	paper.Blood = a.dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
-	paper.XRays = a.dated(inOrderOfCare(append(referred[record.KindXRay], patient.LastStay.Records.Of(record.KindXRay)...))...)
+	paper.XRays = a.dated(inOrderOfCare(slices.Concat(referred[record.KindXRay], append(patient.AwaitedResults(), patient.LastStay.Records...).Of(record.KindXRay)))...)
 	notes := inOrderOfCare(append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = a.dated(notes[paper.EarlierNotes:]...)

@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/siteforms"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 )
 
 // siteForms gives the latest version of each form that the site has made or changed. The screens have the shipped ones.
@@ -35,6 +36,9 @@ type Answers struct {
 
 func (a *App) answersOf(q Query) Answers {
 	answers := Answers{Chart: a.chart(Query{Key: q.Key})}
+	// A grid's columns are left out with a long chart's old vital signs. The chart's sentence says so.
+	leavesOut := func(chain event.Entity) bool { return a.files().LeftOut(chain) > 0 }
+	answers.Chart.Complete = answers.Chart.Complete && !slices.ContainsFunc(answers.Chart.Chains, leavesOut)
 	answers.Answered, answers.Earlier = a.answeredIn(&answers.Chart.Patient, q.Lines)
 	return answers
 }

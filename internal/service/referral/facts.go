@@ -116,9 +116,9 @@ func newIndex(site siteID, records record.History) index {
 			x.withdrawals[original] = append(x.withdrawals[original], r)
 		}
 	}
-	for _, r := range records.Of(record.KindTask, record.KindReferred) {
-		if done := cmp.Or(r.Referred(), r); done.Kind == record.KindTask && done.Field("done") != "" {
-			opener := cmp.Or(originals[r.Ref("done")], record.Original(site.abroad(r.Field(record.FieldEnds))))
+	for _, r := range records.Of(record.KindTask, record.KindReferred, record.KindLabs, record.KindXRay) {
+		if done := cmp.Or(r.Referred(), r); done.Kind == record.KindTask && done.Field("done") != "" || r.IsReport() && r.Origin() == "" {
+			opener := cmp.Or(originals[tasks.ClosedBy(r)], record.Original(site.abroad(r.Field(record.FieldEnds))))
 			task := fact{opener, record.KindTask, tasks.KindOf(done)}
 			x.closings[task] = append(x.closings[task], r)
 		}

@@ -11,7 +11,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
-	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -68,6 +67,7 @@ func Gather(site clinic.Site, siteKey trust.Key, p *clinic.Patient, cover Cover,
 			g.History = append(g.History, g.historyLine(r))
 		}
 	}
+	g.addAnswers(records)
 	g.addPictures(records, pictures)
 	g.addRefusals()
 	g.addHazards()
@@ -271,7 +271,10 @@ func (g *gatherer) addTriageAndTasks() {
 		}
 	}
 	for _, task := range p.Open.Recorded {
-		body := fields{"task": task.Kind, "text": words.Joined(", ", append(slices.Clone(task.Tests), task.Text)...)}
+		body := fields{"task": task.Kind, "text": withTests(task.Tests, task.Text)}
+		if len(task.Tests) > 0 {
+			body["tests"] = task.Tests
+		}
 		if !task.ByDefault {
 			body["due"] = task.Due
 		}

@@ -186,6 +186,7 @@ func (w *writer) takeHistory(l Line) {
 		known = known || counted || slices.ContainsFunc(w.here.facts[fact{original: original, kind: record.KindReferred}], func(r *record.Record) bool {
 			return !record.OfFile(r.Origin()) && r.Field("kind") == l.Kind
 		}) || l.Origin != original && len(w.here.facts[l.fact()]) > 0
+		known = known || l.Kind == record.KindTask && slices.ContainsFunc(w.here.closings[l.closes()], func(r *record.Record) bool { return w.site.original(r) == original })
 	}
 	if known || w.elsewhere[original] && !l.withdraws() {
 		return
@@ -371,6 +372,9 @@ func (w *writer) marks(l Line) fields {
 func (w *writer) asOwn(l Line) fields {
 	body := l.allowedFields()
 	delete(body, "stay") // the sender's
+	if l.Kind == record.KindTask && body["tests"] != nil {
+		body["text"] = withoutTests(l.draft())
+	}
 	maps.Copy(body, w.marks(l))
 	return body
 }

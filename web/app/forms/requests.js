@@ -59,13 +59,39 @@ async function judge(typed, lines) {
   /** @param {string} spelling */
   const plain = (spelling) => spelling.toLowerCase().replace(/[µμ]/, "u").replaceAll(" ", "");
   const line = bare ? lines[0] : lines.find((one) => plain(one.unit) === plain(unit));
-  const number = await call("readNumber", digits).catch(() => undefined);
+  const numbers = line ? await readingsOf(digits, line) : [];
   const result = bare ? `${typed} ${line?.unit}`.trim() : typed;
-  if (!line || number === undefined) return { result, unchecked: lines.some((one) => "low" in one || "high" in one) };
+  if (!line || numbers.length === 0) return { result, unchecked: lines.some((one) => "low" in one || "high" in one) };
+  /** @param {number} number */
+  const isBeyond = (number) => number <= (line.low ?? NaN) || number >= (line.high ?? NaN);
   // A bound, such as ">20", stands for every value beyond it.
-  const [least, most] = [/[<≤]/.test(bound) ? -Infinity : number, /[>≥]/.test(bound) ? Infinity : number];
-  const critical = most <= (line.low ?? NaN) || least >= (line.high ?? NaN);
-  return { result, critical, unchecked: !critical && (least <= (line.low ?? NaN) || most >= (line.high ?? NaN)) };
+  const spans = numbers.map((n) => ({
+    least: /[<≤]/.test(bound) ? -Infinity : n,
+    most: /[>≥]/.test(bound) ? Infinity : n,
+  }));
+  const critical = spans.every(({ least, most }) => most <= (line.low ?? NaN) || least >= (line.high ?? NaN));
+  return {
+    result,
+    critical,
+    unchecked: !critical && spans.some(({ least, most }) => isBeyond(least) || isBeyond(most)),
+  };
+}
+
+/**
+ * Gives each number that some digits can be. With three decimals they can be thousands too, unless that is absurd, as a pH of 7050 is.
+ * @param {string} digits
+ * @param {Test} line
+ * @returns {Promise<number[]>}
+ */
+async function readingsOf(digits, { low, high = Infinity }) {
+  /** @param {string} typed */
+  const read = (typed) => call("readNumber", typed).catch(() => undefined);
+  const only = await read(digits);
+  if (only !== undefined) return [only];
+  const small = /\p{Nd}$/u.test(digits) ? await read(`${digits}0`) : undefined;
+  if (small === undefined) return [];
+  const absurd = low !== undefined && small * 1000 > high * 100;
+  return absurd ? [small] : [small, small * 1000];
 }
 
 /**
@@ -114,7 +140,10 @@ export async function labsForm(chart, request) {
     }
     const isTyped = (/** @type {string} */ words) => words.toLowerCase() === String(test).trim().toLowerCase();
     const typedByName = result && names.find((name) => isTyped(name) || isTyped(testWords(name)));
-    if (typedByName) await check(typedByName, result);
+    if (typedByName) {
+      const judged = await check(typedByName, result);
+      if (!own.has(typedByName) && !others.has(typedByName)) [test, result] = [typedByName, judged]; // so that Trends has one row for it
+    }
     const results = others.size > 0 ? Object.fromEntries(others) : undefined;
     const marks = { critical: critical.length > 0 ? critical : undefined, request: request?.record };
     return { body: { ...Object.fromEntries(own), results, test, result, ...marks, at, by }, questions };

@@ -1,0 +1,68 @@
+package referral
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/service/english"
+)
+
+func (h *hospital) requests() (all []string) {
+	for _, task := range h.chart("P").Open.Recorded {
+		if task.Kind == tasks.Lab || task.Kind == tasks.XRay {
+			all = append(all, fmt.Sprint(task.Kind, task.Tests, task.Text))
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+func TestARequestThatHasAResultAtAnySiteIsClosedAtAll(t *testing.T) {
+	from, to := twoHospitals(t)
+	lab := from.Write(1, "P", "task", `{"task":"lab","tests":["Crossmatch"],"text":"4 units"}`)
+	xray := from.Write(1, "P", "task", `{"task":"xray","tests":["Chest X-ray"]}`)
+	from.Write(1, "P", "task", `{"task":"lab","tests":["Blood gas"]}`)
+	to.Now = from.Now
+	to.admit(from.refer("P"))
+	to.expect("on arrival", to.requests(), []string{"lab[Blood gas]", "lab[Crossmatch]4 units", "xray[Chest X-ray]"})
+
+	from.Write(1, "P", "lab_panel", `{"results":{"Crossmatch":"done"},"request":%q}`, lab)
+	wrong := from.Write(1, "P", "xray_report", `{"study":"Chest X-ray","report":"clear","request":%q}`, xray)
+	later := from.refer("P")
+	to.admit(later)
+	to.expect("after a later file", to.requests(), []string{"lab[Blood gas]"})
+	to.expect("new in the same file", to.admit(later).New, 0)
+	for _, r := range to.site().Describe(to.chart("P").Timeline) {
+		to.expect(english.Of(r.Text), strings.Contains(english.Of(r.Text), "cancelled"), false)
+	}
+
+	from.Write(1, "P", "correction", `{"target":%q}`, wrong)
+	to.admit(from.refer("P"))
+	to.expect("after a result was corrected", to.requests(), []string{"lab[Blood gas]", "xray[Chest X-ray]"})
+
+	open := to.chart("P").Open.Recorded
+	gas := open[slices.IndexFunc(open, func(task tasks.Task) bool { return task.Kind == tasks.Lab })]
+	to.Write(1, "P", "lab_panel", `{"results":{"pH":"7.4"},"request":%q}`, gas.Record)
+	from.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
+	to.Now = from.Now.Add(time.Hour)
+	from.Now = to.Now.Add(time.Hour)
+	from.admit(to.refer("P"))
+	from.expect("back at the first", from.requests(), []string{"xray[Chest X-ray]"})
+}
+
+func TestAFileFromBeforeAResultDoesNotOpenItsRequestAgain(t *testing.T) {
+	from, to := twoHospitals(t)
+	lab := from.Write(1, "P", "task", `{"task":"lab","tests":["Crossmatch"]}`)
+	to.Now = from.Now
+	to.admit(from.refer("P"))
+	from.Write(1, "P", "lab_panel", `{"results":{"Crossmatch":"done"},"request":%q}`, lab)
+	from.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
+	to.Now = from.Now.Add(time.Hour)
+	from.Now = to.Now.Add(time.Hour)
+	from.admit(to.refer("P"))
+	from.expect("back at the site that answered it", from.requests(), []string(nil))
+}
