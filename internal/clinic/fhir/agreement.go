@@ -85,7 +85,7 @@ func (r *reading) readAdvice(text string, said sig) {
 		said.grasp = remarked
 	}
 	if said.grasp <= remarked || said.instructs || dosing || said.lasts > 0 || said.mostDaily != "" || said.mostDoses > 0 {
-		if !dosing { // "rinse the mouth"
+		if !dosing && said.grasp > remarked { // "rinse the mouth"
 			said.routes = nil
 		}
 		r.join(text, said)
@@ -103,7 +103,7 @@ func (r *reading) join(text string, said sig) {
 		r.need(r.timed && (!said.asNeeded || r.marked))
 		said.indication = ""
 	}
-	if (!standsAlone || said.saysHow) && text != r.dose {
+	if (!standsAlone || said.saysHow || len(said.routes) > 0 && len(r.routes) == 0) && text != r.dose {
 		r.remarks = append(r.remarks, text)
 	}
 	r.need(r.add(said.regimen) && (!said.rangeOnly || r.asNeeded))

@@ -14,9 +14,9 @@ func (s *sig) takeOutRemarks(all []string) {
 			continue
 		case slices.Contains(pauses, word) && startsCondition(tail) && saysNothingOfWhen(tail[1:]):
 		case slices.Contains(aims, word) && saysNothingOfWhen(tail):
-		case slices.Contains(watches, word) && !slices.ContainsFunc(tail, changesOrder):
+		case slices.Contains(watches, word) && onlyWatches(tail):
 		case startsCondition(all[i:i+1+len(tail)]) && saysNothingOfWhen(tail):
-			s.conditional = s.conditional || !slices.Contains(courtesies, tail[0])
+			s.conditional = s.conditional || !isCourtesy(tail)
 		default:
 			continue
 		}
@@ -49,8 +49,20 @@ func startsCondition(clause []string) bool {
 
 func isThreshold(word string) bool { return slices.Contains(thresholds, word) }
 
-func changesOrder(word string) bool {
-	return slices.Contains(changes, word) || fits(word, "prn|then|give") || fits(word, "UNIT")
+// isCourtesy is true of "if possible", and false of "if able to swallow".
+func isCourtesy(condition []string) bool {
+	return len(condition) == 1 && slices.Contains(courtesies, condition[0])
+}
+
+// onlyWatches reports whether what follows a word such as "review" leaves the drug to be given. It may have a time of its own.
+func onlyWatches(all []string) bool {
+	for i, word := range all {
+		givesLength := i > 0 && fits(all[i-1], "for|x") && fits(word, "NUMBER")
+		if givesLength || slices.Contains(changes, word) || fits(word, "prn|then|give|giving|first|now|doses") || fits(word, "UNIT") {
+			return false
+		}
+	}
+	return true
 }
 
 // saysNothingOfWhen is false of words that have a time, or a number that is no threshold.
@@ -68,7 +80,7 @@ func saysNothingOfWhen(all []string) bool {
 // could be about instead, as "with food" is in "take with food if it upsets the stomach".
 func isBareCondition(all []string) bool {
 	for i, word := range all {
-		if startsCondition(all[i:]) && !slices.Contains(courtesies, all[i+1]) {
+		if startsCondition(all[i:]) && !isCourtesy(clauseAt(all[i+1:])) {
 			return !slices.ContainsFunc(all[i:], func(later string) bool { return slices.Contains(pauses, later) || slices.Contains(watches, later) })
 		}
 		if !slices.Contains(fillers, word) && !fits(word, "only|this|it|,") && !fits(word, "NUMBER") && !fits(word, "UNIT") {

@@ -20,7 +20,7 @@ type sig struct {
 	onEvent     bool   // it ties the dose to an event, as in "before incision"
 	givesRate   bool   // it is of an infusion
 	saysHow     bool   // it says how to give the drug, as in "slowly"
-	instructs   bool   // it begins with a word such as "take"
+	instructs   bool   // it begins with a word such as "take", or with how often
 	amount      string // if the words give one, and say nothing of how to give it
 	routes      []string
 }
@@ -109,6 +109,7 @@ func readWords(text, known string) (s sig) {
 			}
 		}
 	}
+	s.instructs = s.instructs || s.every > 0 && rest[0] == gap
 	s.takeOutManners(rest)
 	amount := s.takeOutAmounts(rest)
 	s.takeOutReasons(rest)
@@ -135,7 +136,7 @@ func (s *sig) readRest(rest, known []string) {
 		case slices.Contains(manners, word):
 			s.saysHow = true
 		case word == gap, word == pause, slices.Contains(fillers, word):
-		case isNumber(word), slices.Contains(changes, word):
+		case fits(word, "NUMBER"), fits(word, "doses|days|weeks|month|months"), slices.Contains(changes, word):
 			s.atMost(unread)
 		case slices.Contains(known, word):
 		case slices.Contains(details, word), fits(word, "UNIT"):

@@ -13,7 +13,7 @@ import (
 
 var abbreviations = strings.NewReplacer(
 	"(s)", "s", "p.r.n", "prn", "b.i.d", "bid", "t.i.d", "tid", "q.i.d", "qid", "p.o", "po", "per os", "po", "i.v", "iv", "i.m", "im", "s.c", "sc",
-	"max.", "max ", "q.", "q ", " per kg", "/kg", "ml per hour", "ml/h", "/day", " per day", "/jour", " per day", "/día", " per day", "×", " x ",
+	"t.d.s", "tds", "q.d.s", "qds", "b.d", "bd", "'s", "", "’s", "", "max.", "max ", "q.", "q ", " per kg", "/kg", "ml per hour", "ml/h", "/day", " per day", "/jour", " per day", "/día", " per day", "×", " x ",
 	";", " , ", "\n", " , ", "،", " , ", ":", " ", "=", " ", "(", " ", ")", " ", "-", " - ", "–", " - ", "<", " < ", ">", " > ", "≤", " ≤ ", "≥", " ≥ ",
 )
 
@@ -62,7 +62,8 @@ func partsOf(word string) []string {
 func isNumber(word string) bool { return word != "" && words.Only(word[:1], words.Digits) }
 
 var numbers = map[string]float64{
-	"one": 1, "two": 2, "three": 3, "four": 4, "five": 5, "six": 6, "seven": 7, "eight": 8, "ten": 10, "twelve": 12,
+	"one": 1, "two": 2, "three": 3, "four": 4, "five": 5, "six": 6, "seven": 7, "eight": 8, "nine": 9, "ten": 10, "twelve": 12, "fourteen": 14,
+	"deux": 2, "trois": 3, "quatre": 4, "dos": 2, "tres": 3, "cuatro": 4,
 }
 
 // countOf reads a whole number, or gives zero.

@@ -19,6 +19,9 @@ var synonyms = [][2]string{
 	{"maximum|máximo|maximo|максимум|máx", "max"}, {"upto|to a max", "max"}, {"not to exceed", "max"}, {"do not exceed", "max"}, {"at most", "max"},
 	{"do not take|give|use more than", "max"}, {"no|not more than", "max"}, {"max dose|of", "max"}, {"max daily dose|amount", "max daily"},
 	{"do not give|administer|take with", "avoid"}, {"do not crush|chew|drive|drink|stop|mix", "avoid"}, {"do not give|administer|take", "hold"},
+	{"not to be given|taken|started", "hold"}, {"stop taking|using and", "call"}, {"stop taking|using", "stop"}, {"indication", "for"},
+	{"as directed|prescribed", "regularly"}, {"per protocol", "regularly"}, {"around the clock", "regularly"}, {"for a week", "for 1 week"},
+	{"thrice", "3 times"}, {"/7", "days"},
 	{"times a|per|each|every day", "times daily"}, {"time|x a|per|each|every day", "times daily"},
 	{"once a|per|each|every day", "once daily"}, {"twice a|per|each|every day", "twice daily"},
 }
@@ -31,6 +34,7 @@ var (
 	details = strings.Fields("an and as each both into on over under through only regular regularly scheduled total meal meals milk juice fluid fluids plenty " +
 		"glass full empty stomach tongue skin affected area thin thinly layer wound left right eyes ears nostril nostrils abdomen thigh arm deltoid " +
 		"gluteal muscle vein line central peripheral tube spacer nebuliser nebulizer nebulised nebulized neb pump drip ivpb piggyback ivp inj " +
+		"ongoing indefinitely infection sepsis pneumonia prophylaxis cellulitis malaria meningitis " +
 		"ns nacl sodium chloride dextrose glucose sterile reconstitute reconstituted undiluted mix flush shake well crush ointment gel patch liquid")
 	// reasons are what an order that is marked as needed may be for. In any other order they may be a condition.
 	reasons = strings.Fields("for or mild moderate severe breakthrough pain headache fever nausea vomiting agitation anxiety itching wheeze cough " +
@@ -39,15 +43,16 @@ var (
 	// changes say that a drug is not simply to be given from now on, wherever they stand.
 	changes = strings.Fields("start starting begin beginning commence resume restart hold held withhold stop discontinue cease cancel suspend pause omit skip " +
 		"taper wean alternate max exceed tomorrow tonight today morning evening night nightly nocte mane bedtime hs qhs qam qpm noon " +
+		"wait delay defer postpone midnight weekend fortnight january february march april june july august september october november december " +
 		"monday tuesday wednesday thursday friday saturday sunday demain soir matin mañana noche завтра غدا غداً")
 	// sequences say when, or how much more. Advice may have them, as in "shake before use". A reason or a condition may not.
 	sequences = strings.Fields("then before after prior from until unless if not no next every twice once increase decrease reduce double halve repeat " +
-		"prn puis luego después avant après antes hasta потім")
+		"prn doses month months puis luego después avant après antes hasta потім")
 
 	// pauses begin a condition for leaving a dose out. Watches ask staff to look, or to tell somebody. Aims say what the drug is to achieve.
 	// The schedule holds beside each.
 	pauses  = strings.Fields("hold withhold omit skip stop discontinue")
-	watches = strings.Fields("call notify inform review reassess check monitor avoid even")
+	watches = strings.Fields("call notify inform review reassess check monitor avoid even store")
 	aims    = strings.Fields("until keep maintain target goal aim titrate")
 	// thresholds make a condition of a reason, as in "for temp above 38".
 	thresholds = strings.Fields("above below over under greater higher lower less than < > ≤ ≥")

@@ -32,6 +32,7 @@ func TestWordsBesideATimingAreReadToo(t *testing.T) {
 		{q8h, "Inject 1 g into the vein every 8 (eight) hours for up to 2 days.", twoDays},
 		{q8h, "1 g IV/IM tds in 100 ml 0.9% saline over 1 hour", "every_h=8"},
 		{q8h, "1 g stat, then 8-hourly. Review after 48 hours.", "every_h=8"},
+		{q8h, "1 g t.d.s. x 2/7 as directed (pneumonia)", twoDays},
 		{q8h, "3 g/day in 3 divided doses", "every_h=8"},
 		{q8h, "Cloxacillin 500 mg vial: 1 g q8h", "every_h=8"},
 		{q8hPRN, "1 g IV q8h prn pain, max 2 g/day", "shape=as_needed every_h=8 max_daily=2 g"},
@@ -62,7 +63,8 @@ func TestWordsThatDisagreeOrAreNotUnderstoodLeaveAnOrderUnread(t *testing.T) {
 			"1 g q8h for 2 days then 500 mg", "2 g stat then 1 g q8h", "1 g q8h until Monday", "1 g q8h until 12 March", "1 g q8h after surgery",
 			"1 g q8h before surgery", "1 g q8h for infection start tomorrow", "1 g q8h until afebrile for 48 hours", "1 g q8h for 2 hours",
 			"1 g q8h bei Bedarf", "1 g q8h on dialysis days", "1 g q8h at night", "2 g/day", "1 g/12h", "1 g q8h, hold if SBP < 100, only if febrile",
-			"1 g q8h unless eating", "1 g q6-8h", "do not give", "gentamicin 1 g q8h", "3 x 500 mg q8h", "1 g q8h, check level then stop",
+			"1 g q8h until the weekend", "1 g q8h for tomorrow's operation", "1 g q8h, review before giving", "1 g q8h monitor BP x 3 doses",
+			"1 g q8h when able to swallow", "1 g q8h unless eating", "1 g q6-8h", "do not give", "gentamicin 1 g q8h", "3 x 500 mg q8h", "1 g q8h, check level then stop",
 		},
 		q8hPRN: {"1 g q8h prn, max 2 g", "1 g q8h prn, max 6 g a week", "1 g q8h prn, max 30 mg/kg/day", "1 g q8h prn if febrile max 2 g"},
 		q8hPRN + `,"maxDosePerPeriod":{"numerator":{"value":3,"unit":"g"},"denominator":{"value":1,"code":"d"}}`: {"max 2 g/day"},
@@ -82,6 +84,20 @@ func TestWordsThatDisagreeOrAreNotUnderstoodLeaveAnOrderUnread(t *testing.T) {
 			if body := fmt.Sprintf(request, fmt.Sprintf(`"text":%q,%s`, text, structure)); fields("drug_order", body, fhir.Unread) == "" {
 				t.Errorf("%s with %s is read as %s", text, structure, fields("drug_order", body, "shape", "every_h", "max_daily", "end"))
 			}
+		}
+	}
+}
+
+func TestAdviceThatChangesAnOrderLeavesItUnread(t *testing.T) {
+	for advice, unread := range map[string]bool{
+		"Not to be given until cultures are taken": true, "Wait until after surgery": true, "Only on dialysis days": true, "Give IM": true,
+		"Give only three doses": true, "Twice daily with plenty of rest": true,
+		"Take with or after food": false, "Stop taking and call a doctor if you get a rash": false, "Store below 25 °C": false,
+		"Rinse the mouth after use": false, "May cause drowsiness. Avoid alcohol.": false,
+	} {
+		body := fmt.Sprintf(request, fmt.Sprintf(`"patientInstruction":%q,%s`, advice, q8h))
+		if got := fields("drug_order", body, fhir.Unread); (got != "") != unread {
+			t.Errorf("%s: got %q, want unread to be %v", advice, got, unread)
 		}
 	}
 }

@@ -1787,6 +1787,7 @@ components:
         min_every_h: { type: number }
         max_daily: { type: string }
         indication: { type: string }
+        remarks: { type: string, description: What else a FHIR order tells whoever gives it. }
         rate: { type: string }
         unread_every: { type: string, description: A timing that was not understood. }
         starts_at: { type: integer, format: int64 }

@@ -102,7 +102,7 @@ func (g *gatherer) addOrders() {
 		if o.StartsAt > g.Cover.Made {
 			body["start"] = o.StartsAt
 		}
-		body[record.FieldSince], body[fhir.Unread] = o.WantedFrom(), o.UnreadEvery
+		body[record.FieldSince], body[fhir.Unread], body[fhir.Remarks] = o.WantedFrom(), o.UnreadEvery, o.Remarks
 		if o.Withheld != nil {
 			body["reason"] = o.Withheld.Reason
 		}

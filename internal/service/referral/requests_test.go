@@ -66,3 +66,12 @@ func TestAFileFromBeforeAResultDoesNotOpenItsRequestAgain(t *testing.T) {
 	from.admit(to.refer("P"))
 	from.expect("back at the site that answered it", from.requests(), []string(nil))
 }
+
+func TestAnOfferKeepsAFHIROrdersRemark(t *testing.T) {
+	from, to := twoHospitals(t)
+	from.Write(1, "P", "drug_order", `{"resourceType":"MedicationRequest","medicationCodeableConcept":{"text":"labetalol"},"dosageInstruction":[{%s}]}`,
+		`"text":"100 mg bd, hold if SBP < 100","timing":{"repeat":{"period":12,"periodUnit":"h"}},"doseAndRate":[{"doseQuantity":{"value":100,"unit":"mg"}}]`)
+	to.Now = from.Now
+	offers := strings.Join(english.Each(to.admit(from.refer("P")).Offers), "; ")
+	to.expect(offers, strings.Contains(offers, "hold if SBP < 100"), true)
+}
