@@ -17,7 +17,7 @@ func (p person) raisePartedItems(in *record.Inbox) {
 	if len(closers) == 0 {
 		return
 	}
-	for _, item := range p.History.Items() {
+	for _, item := range p.Items() {
 		if closer := closers[item.Identity()]; item.Closer == nil && closer != nil && closer.Kind == item.Kind {
 			in.Raise(record.AlertParted, phrase.Label("alert.partedItem", closer.Key(record.PatientType)), record.History{closer}, Describe)
 		}
