@@ -15,6 +15,9 @@ type recall struct {
 	found      map[subject][]event.Position
 	namedLarge map[string][]namedLarge // by the item's key
 	synced     event.Spans             // the positions that the phone had in an index when its last sync ended
+	// syncedTo is how far the sync of some time took it. It is worked out when a hub first names saved records.
+	syncedTo event.Position
+	syncedAt int64
 }
 
 // A subject is one entity's entries of one of the groups of kinds in Config.Recalls, or of Config.Ties.

@@ -2,9 +2,12 @@ package phone
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/core/relay/mesh"
+	"lifeboat/internal/core/relay/spread"
 	"lifeboat/internal/core/relay/stretchstore"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
@@ -19,7 +22,7 @@ const (
 	unspreadLargeBytes = 4 << 20
 )
 
-// unspread is the phone's own safe writes that may be on few phones. They are kept in memory only.
+// unspread is the phone's own safe writes that may be on few phones. They are kept in memory until there is no server.
 type unspread struct{ small, large remembered }
 
 func (u *unspread) add(e event.Event, at event.Position) {
@@ -70,6 +73,37 @@ func (s spreading) Own() (all, large stretch.Ranges) {
 	u := &s.p.outbox.unspread
 	all, large = s.Outbox()
 	return all.Union(u.small.ids).Union(u.large.ids), large.Union(u.large.ids)
+}
+
+func (s spreading) OwnSaved() stretch.Ranges {
+	u := &s.p.outbox.unspread
+	return u.small.ids.Union(u.large.ids)
+}
+
+func (s spreading) SyncedAt() int64 { return s.p.state.AsOf }
+
+func (s spreading) SavedLately() (saved event.Spans) {
+	since := time.UnixMilli(s.p.state.AsOf).Add(-24 * time.Hour).Unix()
+	for _, it := range s.p.runStore.Items() {
+		if it.Time >= since && it.Parts.Has(run.Whole) && !it.IsLarge() {
+			saved = saved.Union(event.Spans{it.Span})
+		}
+	}
+	return saved
+}
+
+// Unsynced keeps to what the phone had when first asked, since the runs that it then fetches come in any order.
+func (s spreading) Unsynced(positions event.Spans) event.Spans {
+	p := s.p
+	if r := &p.recall; r.syncedAt != p.state.AsOf {
+		r.syncedAt, r.syncedTo = p.state.AsOf, spread.SyncedTo(p.runStore.Holdings().Index)
+	}
+	to := p.recall.syncedTo
+	later := slices.DeleteFunc(slices.Clone(positions), func(span event.Span) bool { return !to.Before(span.Last()) })
+	if len(later) > 0 && !to.Before(later[0].First()) {
+		later[0].From = to.Seq + 1
+	}
+	return later
 }
 
 func (s spreading) OwnWrite(id event.ID) (event.Event, bool) {

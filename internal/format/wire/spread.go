@@ -42,6 +42,8 @@ type Holding struct {
 	Relays bool
 	// Left is the last other relay that it used, if it has lately used one.
 	Left *Left
+	// SyncedAt is when it last had a full sync, by that server's clock, in Unix milliseconds.
+	SyncedAt int64
 
 	// Answers is set if the message answers a Spread. The bundle is then some of what that wanted, and Rest is what did not fit.
 	Answers bool
@@ -67,6 +69,8 @@ type Spread struct {
 	More   bool // the hub has more for it
 	Piece  *Piece
 	Fetch  *Fetch
+	// Saved is positions that the hub holds, and that the member's ward may lack. The member asks for those with AskMissed.
+	Saved event.Spans
 }
 
 // PieceBytes is the length of every piece of a stretch but its last.

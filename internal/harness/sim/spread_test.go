@@ -17,7 +17,10 @@ func TestEveryWriteSpreads(t *testing.T) {
 		walksBack = "phone_changes_side 2 side=0\nphone_changes_network 2\nwait 30s\n"
 		codedSite = "site phones=39 wards=6 native=0-2 powered=0-2 sync=10s page=256\n"
 		scoped    = codedSite + "retention 3-38 strict=no scope=touched"
-		fewAtWork = "wait 20s\nphone_asleep 15-38 for=5m\nwrite 3-8 n=50 bytes=200\nwait 1m\nwrites_spread 0-2"
+		// Phones 3, 7 and 11 are one ward.
+		awayWard    = "site phones=12 wards=4 native=0 powered=0 sync=20s\nwait 30s\nphone_changes_side 3-11/4 side=1\n"
+		wardReturns = "server_dies A disk=destroyed\nwait 3s\npartition_heals\nwait 20s\nwrites_spread 0"
+		fewAtWork   = "wait 20s\nphone_asleep 15-38 for=5m\nwrite 3-8 n=50 bytes=200\nwait 1m\nwrites_spread 0-2"
 	)
 	for name, story := range map[string]string{
 		"to phones in pockets":         twoHubs + outage + "phone_pocketed 8-61\nwait 30s\nwrite 2-7 n=3\nwrites_spread 0-1",
@@ -28,6 +31,12 @@ func TestEveryWriteSpreads(t *testing.T) {
 			"write 2-39\nwait 20s\nphone_lost 0,2-12\nwait 40s\nwrites_spread 0-1",
 		"if it was saved just before the server died": "site phones=39 wards=6 native=0-2 powered=0-2 sync=1m\nwait 5s\nwrite 3-8\n" +
 			"expect all local=0 stamped=0 within=2s\nserver_dies A disk=destroyed\nwrites_spread 0-2",
+		"on its author, if that is all of its ward": "site phones=7 wards=6 native=0 powered=0 sync=1m\nwait 5s\nwrite 1-5 n=3\n" +
+			"expect all local=0 stamped=0 within=2s\nserver_dies A disk=destroyed\nwrites_spread 0",
+		"to a ward that was away when the server started": awayWard + "server_dies A disk=unsynced_lost\nserver_starts A disk=own\nwait 5s\nwrite 1-2 n=5\nwait 50s\n" + wardReturns,
+		"to a ward that was away for long":                awayWard + "write 1-2 n=5\nwait 11m\n" + wardReturns,
+		"the same, if it comes back in pockets":           awayWard + "write 1-2 n=5\nphone_pocketed 3-11/4\nwait 11m\n" + wardReturns,
+		"the same, if the API wrote it":                   awayWard + "outside_write_to A\nwait 1m\n" + wardReturns,
 		"at a hotspot that has only one ward": "site phones=24 wards=2 native=0-1 powered=0-1 sync=10s\nwait 5s\nphone_offline 1-23/2\n" + outage +
 			"write 0-22/2\nwrites_spread 0\nexpect all copied=0",
 		"to another network, on one visit of a phone that walks": islands + walksOver + "write 3-61\nwait 20s\n" + walksBack + walksOver +

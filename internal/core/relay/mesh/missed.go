@@ -41,6 +41,7 @@ func (m *Mesh) onMissed(l *link, message wire.Message) {
 
 // stepMissed asks hubs before members.
 func (m *Mesh) stepMissed(busy bool) {
+	m.missed.WantForWard(m.now, m.spreader.Fetching())
 	m.missed.Step(m.now, func() (peers []missed.Peer) {
 		members := slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool { return l.dialled })
 		for _, l := range slices.Concat(m.routes(), members) {

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 )
 
 // This file lends the mesh's links to package spread.
@@ -31,10 +32,20 @@ func (m *Mesh) openSpreader() {
 	})
 }
 
-// outboxOnly spreads a phone's outbox, and neither locks anything nor takes large bodies.
+// outboxOnly spreads a phone's outbox, and neither locks anything nor takes large bodies or saved records.
 type outboxOnly struct{ Phone }
 
 func (o outboxOnly) Own() (all, large stretch.Ranges) { return o.Outbox() }
+
+func (outboxOnly) OwnSaved() stretch.Ranges { return nil }
+
+func (outboxOnly) SyncedAt() int64 { return 0 }
+
+func (outboxOnly) SavedLately() event.Spans { return nil }
+
+func (outboxOnly) Unsynced(event.Spans) event.Spans { return nil }
+
+func (outboxOnly) Lacks(event.Spans) event.Spans { return nil }
 
 func (outboxOnly) BulkyRoom() int64 { return 0 }
 

@@ -67,6 +67,7 @@ type Exchange struct {
 	send  func(Link, wire.Message)
 
 	own, forMembers want
+	forWard         want
 	requests        []request // the peers', the oldest first
 	paidUntil       time.Duration
 
@@ -106,6 +107,15 @@ func (x *Exchange) Want(now time.Duration, positions event.Spans) {
 	x.own = want{positions: positions, until: now + wantLasts}
 }
 
+// WantForWard is Want, for positions that the phone is to hold in case of a raid.
+func (x *Exchange) WantForWard(now time.Duration, positions event.Spans) {
+	x.forWard = want{positions: positions, until: now + wantLasts}
+}
+
+func (x *Exchange) wanted(now time.Duration) event.Spans {
+	return x.own.at(now).Union(x.forWard.at(now)).Union(x.forMembers.at(now))
+}
+
 // Receive takes an AskMissed or a Missed.
 func (x *Exchange) Receive(from Peer, message wire.Message) {
 	switch m := message.(type) {
@@ -122,7 +132,7 @@ func (x *Exchange) Receive(from Peer, message wire.Message) {
 
 // Step sends whatever is due. The peers are in the order in which to ask them. While busy, the air has none to spare.
 func (x *Exchange) Step(now time.Duration, peers func() []Peer, busy bool) {
-	if busy || len(x.requests)+len(x.own.at(now))+len(x.forMembers.at(now)) == 0 {
+	if busy || len(x.requests)+len(x.wanted(now)) == 0 {
 		return
 	}
 	linked := peers()
@@ -156,7 +166,7 @@ func bytesIn(runs []run.Run) (bytes int) {
 }
 
 func (x *Exchange) ask(now time.Duration, peers []Peer) {
-	lacked := x.phone.Lacks(x.own.at(now).Union(x.forMembers.at(now)))
+	lacked := x.phone.Lacks(x.wanted(now))
 	linked := slices.ContainsFunc(peers, func(p Peer) bool { return p.Link == x.asked })
 	if x.asked != 0 && linked && !x.answered && now-x.askedAt < answerWithin {
 		return

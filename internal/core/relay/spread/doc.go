@@ -9,6 +9,9 @@
 //   - A member that is a hub too takes everything. So does a *walker*, which has come from a relay that this hub cannot reach.
 //     At a hotspot that has only a small part of the site, any phone may walk, and each takes every record.
 //
+// An author stores its own saved writes that may be on few phones, as it would another's. Two phones of a ward that missed the
+// server's last syncs fetch what was saved meanwhile.
+//
 // Pictures and other large bodies follow in pieces, one at a time, in the air and the room that records leave.
 //
 // What a phone takes here is a spread copy in package stretchstore, and reaches the next server as any carried write does.
@@ -26,6 +29,7 @@
 //	hub.go        whose turn it is, and what that member is sent and asked for
 //	haul.go       which bulky stretch crosses next; pieces.go cuts it up, and puts it together
 //	placement.go  which phones carry an author's writes
+//	absent.go     getting a ward that was away what a server saved meanwhile
 //	walkers.go    telling a phone that has come from another network
 //	stock.go      what this phone has: reading it for a peer, and adding to it
 //
@@ -34,7 +38,8 @@
 // These bound promise 14 in docs/internals/promises.md.
 //
 //   - A write that is saved in a server's last minutes is spread by its author, from memory. So it stays on its three keepers
-//     if its app has been closed since, or it came through the API.
+//     if its app was closed before it could store that, or it came through the API.
+//   - A ward that was away gets the saved records of the server's last day that its hub holds, at 256 kB a second for all.
 //   - With no server, pictures and other bodies of 8 KiB or more spread after the records, the shortest first. A hub gives them
 //     at most 128 KiB a second, so each photo of 400 kB takes 75 s to reach its 24 phones, and a burst takes longer than two
 //     periods. They take only room that is free, and give it up to any other copy. A phone with no room is not replaced by

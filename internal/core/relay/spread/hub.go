@@ -44,6 +44,8 @@ type seat struct {
 	reads     bool
 	relays    bool
 	walker    bool
+	syncedAt  int64
+	fetches   bool           // it has been told to fetch what its ward has missed
 	has       stretch.Ranges // or has been sent
 	passable  stretch.Ranges // those that it could hand over, and has not been asked for
 	dueAt     time.Duration
@@ -69,7 +71,7 @@ func (st *seat) due(now time.Duration) bool { return st.Link != 0 && !st.owes &&
 
 // leave keeps only what placement needs. A phone in a pocket will be back within a sync period.
 func (st *seat) leave(now time.Duration) {
-	*st = seat{Peer: Peer{Phone: st.Phone}, leftAt: now, room: st.room, relays: st.relays}
+	*st = seat{Peer: Peer{Phone: st.Phone}, leftAt: now, room: st.room, relays: st.relays, syncedAt: st.syncedAt, fetches: st.fetches}
 }
 
 // FromMember takes a member's message.
@@ -86,7 +88,7 @@ func (s *Spreader) FromMember(from Peer, message *wire.Holding) error {
 	st.bulky, st.bulkyRoom = st.bulky.Union(message.Bulky), message.BulkyRoom
 	member, _ := s.enrolment(from.Phone)
 	reads := member.Role.Reads() // any other is given no more than its part
-	st.reads = reads
+	st.reads, st.syncedAt = reads, message.SyncedAt
 	st.room, st.relays, st.walker = message.Room, reads && message.Relays, reads && s.fromElsewhere(message.Left)
 	if message.Answers {
 		s.charge(message.Bundle)
@@ -126,8 +128,7 @@ func (s *Spreader) hurry(st *seat) {
 // stepHub serves the members whose turn has come, as far as the air allows.
 func (s *Spreader) stepHub() {
 	h, now := &s.hub, s.time.Now
-	// A phone in a pocket sleeps for up to 1.1 periods.
-	h.seats = slices.DeleteFunc(h.seats, func(st *seat) bool { return st.Link == 0 && now-st.leftAt > s.cfg.Period*6/5 })
+	h.seats = slices.DeleteFunc(h.seats, func(st *seat) bool { return st.Link == 0 && now-st.leftAt > s.longestSleep() })
 	free := window
 	if s.situation.AirShort {
 		free = 1
@@ -176,14 +177,15 @@ func (s *Spreader) serve(st *seat) {
 	st.wanted = s.wantedOf(st)
 	st.passable = st.passable.Minus(st.wanted)
 	s.planHauls(st)
-	if len(bundle.Stretches)+len(st.wanted) == 0 {
+	saved := s.savedFor(st)
+	if len(bundle.Stretches)+len(st.wanted)+len(saved) == 0 {
 		return
 	}
 	if len(rest) > 0 {
 		s.hurry(st)
 	}
 	s.charge(bundle)
-	s.ask(st, &wire.Spread{Bundle: bundle, Wanted: st.wanted, More: len(rest) > 0 || st.awaitsHaul()})
+	s.ask(st, &wire.Spread{Bundle: bundle, Wanted: st.wanted, Saved: saved, More: len(rest) > 0 || st.awaitsHaul()})
 }
 
 // ask sends a member a message that it must answer.

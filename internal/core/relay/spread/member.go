@@ -47,7 +47,7 @@ func (s *Spreader) stepMember() {
 // FromHub takes a hub's message. One from a hub that the phone has left gets no answer, which ends that hub's turns for it.
 func (s *Spreader) FromHub(link Link, message *wire.Spread) error {
 	m := &s.member
-	if !valid(message.Wanted) || !validPiece(message.Piece) {
+	if !valid(message.Wanted) || !validPiece(message.Piece) || len(message.Saved) > mostSavedSpans {
 		return errMalformed
 	}
 	if link != m.hub.Link {
@@ -63,8 +63,11 @@ func (s *Spreader) FromHub(link Link, message *wire.Spread) error {
 	if message.Fetch != nil {
 		answer.Piece = s.pieceOf(&s.withHub, message.Fetch.ID, message.Fetch.Offset)
 	}
+	if len(message.Saved) > 0 {
+		s.fetch(message.Saved)
+	}
 	m.busyUntil = 0
-	if message.More || len(answer.Rest) > 0 {
+	if message.More || len(answer.Rest)+len(s.Fetching()) > 0 {
 		m.busyUntil = s.time.Now + nextAnswerWithin
 	}
 	if unjoined := listed(s.cfg.Carried.Unjoined()); len(unjoined.Minus(m.again)) > 0 {
@@ -85,6 +88,7 @@ func (s *Spreader) tell(message *wire.Holding) {
 	m.told = m.told.Union(message.Others)
 	m.room, m.bulkyRoom, m.relays = s.room(), s.cfg.Phone.BulkyRoom(), s.relaying()
 	message.Room, message.BulkyRoom, message.Relays, message.Left = m.room, m.bulkyRoom, m.relays, s.lastLeft()
+	message.SyncedAt = s.cfg.Phone.SyncedAt()
 	m.lookAt = s.time.Now + s.turn()*5/4 // the hub's own turn usually comes first, and the answer has the news
 	s.cfg.Send(m.hub.Link, message)
 }

@@ -23,12 +23,23 @@ type Phone interface {
 	// Own names the phone's own writes that may be on few others, and those of them that have large bodies.
 	Own() (all, large stretch.Ranges)
 	OwnWrite(event.ID) (event.Event, bool)
+	// OwnSaved names those of them that are safe, and so are no longer in its outbox.
+	OwnSaved() stretch.Ranges
 	// CarryLimit is how many bytes of others' writes the phone may hold in all.
 	CarryLimit() int64
 	// BulkyRoom is how many more bytes of large bodies it has room for, beside all that records need.
 	BulkyRoom() int64
 	// Lock gives a new lock if the phone is not to read what it only carries, and otherwise nil.
 	Lock() (*stretchstore.Lock, error)
+
+	// SyncedAt is as in wire.Holding.
+	SyncedAt() int64
+	// SavedLately is the positions of the last day's records that the phone could give to another.
+	SavedLately() event.Spans
+	// Unsynced gives those of some positions that come after the phone's last sync.
+	Unsynced(event.Spans) event.Spans
+	// Lacks gives those whose entries it does not hold, and has room for.
+	Lacks(event.Spans) event.Spans
 }
 
 // Config is what a Spreader is made from.
@@ -83,7 +94,9 @@ type Spreader struct {
 	hub    hub
 	relays relays
 
-	withHub pieces // these outlast a link, so that a cut transfer goes on
+	// These outlast a link, so that a cut transfer goes on.
+	withHub  pieces
+	fetching fetching
 }
 
 // New makes a Spreader that knows no peer.
@@ -101,12 +114,13 @@ func (s *Spreader) Step(situation Situation) {
 	if !situation.Serverless {
 		s.member, s.hub.warmAt, s.stock = member{}, s.time.Now+s.turn(), stock{}
 		s.withHub, s.hub.haul, s.hub.pieces = pieces{}, haul{}, pieces{}
+		s.fetching = fetching{}
 		return
 	}
 	if !situation.Copying {
-		all, large := s.cfg.Phone.Own()
-		s.stock.own, s.stock.ownLarge = slices.Clone(all.Minus(large)), slices.Clone(large)
+		s.stockOwn()
 	}
+	s.stepFetching()
 	s.stepMember()
 	s.stepHub()
 	s.stepHaul()

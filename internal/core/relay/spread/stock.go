@@ -22,6 +22,7 @@ const (
 type stock struct {
 	own, ownLarge stretch.Ranges     // as of when no first copy was last under way
 	ownSizes      map[event.ID]int64 // of the large ones, once a hub has had to read them
+	ownStored     stretch.Ranges     // the saved ones that it has tried to put in its store
 
 	declined bool  // it has had no room for a stretch
 	freeThen int64 // and this is what it had
@@ -29,6 +30,44 @@ type stock struct {
 	overflow      []stretch.Chain // the oldest first
 	overflowIDs   stretch.Ranges
 	overflowBytes int
+}
+
+// stockOwn takes the phone's own writes afresh. An author is one of its ward's phones, and may be the only one. So it stores
+// its saved writes as it would another's, and a server gets them from it in the same way.
+func (s *Spreader) stockOwn() {
+	k := &s.stock
+	all, large := s.cfg.Phone.Own()
+	if saved := s.cfg.Phone.OwnSaved().Minus(k.ownStored); len(saved) > 0 && !s.situation.Rush {
+		k.ownStored = k.ownStored.Union(saved)
+		s.storeOwn(saved.Minus(s.unwanted()), large)
+	}
+	if len(k.ownStored) > 0 {
+		all = all.Minus(s.cfg.Carried.Passable())
+		for _, it := range s.cfg.Carried.Apart() {
+			all = all.Minus(stretch.Ranges{it.IDs})
+		}
+	}
+	k.own, k.ownLarge = slices.Clone(all.Minus(large)), slices.Clone(all.Intersect(large))
+}
+
+// storeOwn passes over any write that does not fit. The phone still offers that from its memory.
+func (s *Spreader) storeOwn(ids, large stretch.Ranges) {
+	lock, err := s.cfg.Phone.Lock()
+	if err != nil {
+		return
+	}
+	add := func(c stretch.Chain) {
+		_ = s.cfg.Carried.AddSpread(s.arrival(c.Pack(), c, s.cfg.Secret.Key()), s.cfg.Phone.CarryLimit(), lock)
+	}
+	s.signOwn(ids.Minus(large), func(c stretch.Chain) bool { add(c); return true })
+	for id := range ids.Intersect(large).All() {
+		s.signOwn(stretch.Ranges{stretch.Only(id)}, func(c stretch.Chain) bool {
+			if int64(c.BodyBytes()) <= s.cfg.Phone.BulkyRoom() {
+				add(c)
+			}
+			return true
+		})
+	}
 }
 
 // passable names every write that the phone can hand over in a bundle.
@@ -62,7 +101,7 @@ func (s *Spreader) batchOf(ids stretch.Ranges) (bundle stretch.Bundle, rest stre
 		return bundle, nil
 	}
 	var b batch
-	s.addOwn(&b, ids.Intersect(s.stock.own))
+	s.signOwn(ids.Intersect(s.stock.own), b.add)
 	for _, c := range slices.Backward(s.stock.overflow) {
 		if wanted := (stretch.Ranges{c.IDs()}).Intersect(ids); len(wanted) > 0 && b.hasRoom() {
 			b.add(c.From(wanted[0].From))
@@ -78,13 +117,13 @@ func (s *Spreader) batchOf(ids stretch.Ranges) (bundle stretch.Bundle, rest stre
 	return stretch.BundleOf(chains), rest
 }
 
-// addOwn signs the phone's own writes afresh.
-func (s *Spreader) addOwn(b *batch, ids stretch.Ranges) {
+// signOwn signs the phone's own writes afresh, for as long as take reports that it has room for more.
+func (s *Spreader) signOwn(ids stretch.Ranges, take func(stretch.Chain) (more bool)) {
 	for _, r := range ids {
-		for next := r.From; next <= r.To && b.hasRoom(); {
+		for next := r.From; next <= r.To; {
 			events := s.readOwn(r, next)
-			if len(events) > 0 {
-				b.add(stretch.Sign(s.cfg.Site, s.cfg.Secret, event.Hash{}, events))
+			if len(events) > 0 && !take(stretch.Sign(s.cfg.Site, s.cfg.Secret, event.Hash{}, events)) {
+				return
 			}
 			next += uint32(max(1, len(events)))
 		}

@@ -4,13 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/relay/spread"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
 const (
 	widespreadEvery = 2 * time.Second
-	// A phone that has been silent for longer than this is not waited for.
+	// A phone that has been silent for longer than this is not waited for. A hub makes up for that, if the server goes.
 	awaitedFor = 10 * time.Minute
 )
 
@@ -18,6 +21,7 @@ const (
 type widespread struct {
 	to    event.Position
 	dueAt time.Duration
+	began time.Duration // when it was first worked out
 }
 
 // Widespread is the position up to which syncs have put the open term on enough phones, in every ward, to outlive a raid.
@@ -27,17 +31,20 @@ func (r *Replicator) Widespread() event.Position {
 	if r.now() < w.dueAt {
 		return w.to
 	}
+	if w.dueAt == 0 {
+		w.began = r.now()
+	}
 	w.dueAt = r.now() + widespreadEvery
 	term := r.history.Term()
 	var reaches []uint32
 	inWard := map[string]uint32{}
 	for _, h := range r.clients.All {
 		if h.Keeps() && h.Contact > r.clock.Present()-awaitedFor.Milliseconds() {
-			reach, ward := syncedTo(h.Holdings.Index.OfTerm(term)), wardOf(h)
+			reach, ward := spread.SyncedTo(h.Holdings.Index.OfTerm(term)).Seq, wardOf(h)
 			reaches, inWard[ward] = append(reaches, reach), max(inWard[ward], reach)
 		}
 	}
-	if len(reaches) == 0 {
+	if len(reaches) == 0 || r.now()-w.began < awaitedFor && r.awaitsWard(inWard) {
 		return w.to
 	}
 	slices.Sort(reaches)
@@ -51,12 +58,14 @@ func (r *Replicator) Widespread() event.Position {
 	return w.to
 }
 
-// syncedTo is how far a phone has one term's entries, as a sync leaves them: from the start of their page. A keeper's scraps do not count.
-func syncedTo(held event.Spans) uint32 {
-	for _, span := range slices.Backward(held) {
-		if span.From <= span.Last().Span().Page().From {
-			return span.To
+// awaitsWard reports whether a ward is not among some, and has a phone that this server has yet to hear. For all that the
+// server knows, that phone was in touch until it started.
+func (r *Replicator) awaitsWard(counted map[string]uint32) bool {
+	return slices.ContainsFunc(r.history.Roster.Members(), func(m roster.Member) bool {
+		if h := r.clients.Line(m.Line); !clients.Expected(m) || m.Retiring || h != nil && h.Heard {
+			return false
 		}
-	}
-	return 0
+		_, found := counted[words.WardKey(m.Ward)]
+		return !found
+	})
 }
