@@ -1,6 +1,7 @@
 package clinic
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,14 @@ import (
 
 // This file says whose silence matters to a patient: that of their ward's phones, and of others that have lately had them.
 
-// mostAttendants is how many phones are remembered for a patient, and how many wards.
-const mostAttendants = 8
+// mostAttendants is how many phones are named for a patient, and how many wards. Any others are remembered together.
+const mostAttendants = 48
+
+// These keys stand for every phone that is not named, and for every ward.
+const (
+	otherPhones event.PhoneID = 0
+	anyWard                   = ""
+)
 
 // Attendants are those who may give a patient a dose, besides the phones of their ward. Times are in Unix milliseconds.
 type Attendants struct {
@@ -25,33 +32,66 @@ type Attendants struct {
 
 // attendants goes by the patient's outline.
 func (p person) attendants(sum Summary) Attendants {
-	a := Attendants{Phones: map[event.PhoneID]int64{}, Left: map[string]int64{}}
-	staffed := p.family.site.Staffed
-	a.Anyone = sum.Place.Ward == "" || staffed != nil && !staffed(sum.Place.Ward)
-	var movedOn int64
+	site := p.family.site
+	unstaffed := func(ward string) bool { return ward == "" || site.Staffed != nil && !site.Staffed(ward) }
+	a := Attendants{Phones: map[event.PhoneID]int64{}, Left: map[string]int64{}, Anyone: unstaffed(sum.Place.Ward)}
+	var movedOn, corrected int64
 	for _, r := range slices.Backward(p.History) {
 		if record.Observation(r.Kind) {
 			continue
 		}
-		at := max(r.Written(), r.Entry.Stamped*1000)
-		if _, known := a.Phones[r.ID.Phone]; !known && !r.ByOutsider() && len(a.Phones) < mostAttendants {
-			a.Phones[r.ID.Phone] = at
+		at := latestTime(r)
+		if !r.ByOutsider() {
+			noteLatest(a.Phones, r.ID.Phone, at)
+		}
+		if r.Kind == record.KindCorrection {
+			corrected = max(corrected, at)
 		}
 		if r.Kind != record.KindMove && r.Kind != record.KindRegister || stays.PlaceOf(r).Ward == "" {
 			continue
 		}
-		if ward := stays.WardKey(stays.PlaceOf(r).Ward); movedOn > a.Left[ward] && len(a.Left) < mostAttendants {
-			a.Left[ward] = movedOn
+		left := movedOn
+		if r.Struck && left == 0 { // its ward had the patient until it was struck
+			left = corrected
 		}
+		noteLatest(a.Left, stays.WardKey(stays.PlaceOf(r).Ward), left)
 		movedOn = at
+	}
+	for _, d := range slices.Backward(p.stays.Departures(site)) {
+		ward := stays.WardKey(d.Ward)
+		if unstaffed(d.Ward) {
+			ward = anyWard
+		}
+		noteLatest(a.Left, ward, latestTime(d.By))
 	}
 	return a
 }
 
-// AttendedBy reports whether a phone had lately cared for the patient, at some time.
-func (a Attendants) AttendedBy(phone event.PhoneID, at int64) bool {
-	last, known := a.Phones[phone]
-	return known && at-last < record.DoseMatters.Milliseconds()
+func latestTime(r *record.Record) int64 { return max(r.Written(), r.Entry.Stamped*1000) }
+
+// noteLatest puts a time under its key or, once there are too many of those, under the zero key.
+func noteLatest[K comparable](times map[K]int64, key K, at int64) {
+	if _, known := times[key]; !known && len(times) >= mostAttendants {
+		key = *new(K)
+	}
+	if at > times[key] {
+		times[key] = at
+	}
+}
+
+// silentFrom is when a silence began. Knew is no guide to that, since it moves on with each gap in the watch.
+// If a phone's is not known, as after a rebuild, it is taken to be as long ago as a dose matters.
+func silentFrom(s silence.Silence) int64 {
+	if s.Phone != 0 && s.Heard == 0 {
+		return s.Knew - record.DoseMatters.Milliseconds()
+	}
+	return cmp.Or(s.Heard, s.Knew)
+}
+
+// attendedBy reports whether a phone had lately cared for the patient when it fell silent.
+func (a Attendants) attendedBy(s silence.Silence) bool {
+	last := cmp.Or(a.Phones[s.Phone], a.Phones[otherPhones])
+	return last != 0 && silentFrom(s)-last < record.DoseMatters.Milliseconds()
 }
 
 // Narrowed leaves out of a doubt the silences of phones that have had nothing to do with the patient.
@@ -68,8 +108,9 @@ func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
 // Concerns reports whether a silent phone could have given the patient a dose.
 func (sum Summary) Concerns(s silence.Silence) bool {
 	a := sum.Attendants
-	wasThere := sum.InWard(s.Ward) || a.Left[stays.WardKey(s.Ward)] > s.Knew-record.CloseCare.Milliseconds()
-	return s.Ward == "" || wasThere || a.Anyone || a.AttendedBy(s.Phone, s.Knew)
+	left := max(a.Left[stays.WardKey(s.Ward)], a.Left[anyWard])
+	wasThere := sum.InWard(s.Ward) || left > silentFrom(s)-record.CloseCare.Milliseconds()
+	return s.Ward == "" || wasThere || a.Anyone || a.attendedBy(s)
 }
 
 // ConcernsAny gives a function that is Concerns for any of some patients. It is quick to call for each phone of a site,
@@ -77,11 +118,12 @@ func (sum Summary) Concerns(s silence.Silence) bool {
 func ConcernsAny(patients []*Summary) func(silence.Silence) bool {
 	byPlace := map[silence.Silence]bool{}
 	return func(s silence.Silence) bool {
-		anyOfWard := silence.Silence{Ward: s.Ward, Knew: s.Knew - s.Knew%time.Minute.Milliseconds()}
+		from := silentFrom(s)
+		anyOfWard := silence.Silence{Ward: s.Ward, Knew: from - from%time.Minute.Milliseconds()}
 		if _, known := byPlace[anyOfWard]; !known {
 			byPlace[anyOfWard] = slices.ContainsFunc(patients, func(p *Summary) bool { return p.Concerns(anyOfWard) })
 		}
-		return byPlace[anyOfWard] || slices.ContainsFunc(patients, func(p *Summary) bool { return p.Attendants.AttendedBy(s.Phone, s.Knew) })
+		return byPlace[anyOfWard] || slices.ContainsFunc(patients, func(p *Summary) bool { return p.Attendants.attendedBy(s) })
 	}
 }
 

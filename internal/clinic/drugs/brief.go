@@ -33,6 +33,8 @@ type Due struct {
 
 	// After is when the order was made, or last had a dose. It is not stored, and without it a dose is only doubted more.
 	After int64 `json:"-"`
+	// Undosed says that it has had none. That is not stored either.
+	Undosed bool `json:"-"`
 	// Unstamped is the date of that record, if it has no stamp.
 	Unstamped int64 `json:"-" cbor:"unstamped,omitempty"`
 	// Order and Slot name the dose, as the record that gives it would. They are not stored, and TakeDose then takes nothing.
@@ -85,7 +87,8 @@ func (b Brief) WithOrders(orders []Order) Brief {
 	b.Due, b.DueUnknown, b.Running = nil, nil, nil
 	for _, o := range orders {
 		due := Due{Drug: o.Drug, At: cmp.Or(o.DueAt, o.ExpectedAt, o.StartsAt), Until: o.EndsAt, Allergy: o.Allergy, Why: o.UnknownWhy, Ask: o.Ask}
-		due.After, due.Unstamped = o.lastCare(), o.unstamped
+		last := o.lastCare()
+		due.After, due.Undosed, due.Unstamped = last.at, !last.dosed, o.unstamped
 		due.Order, due.Slot = o.ID, o.Due
 		switch {
 		case o.DueState == DueYes:
@@ -118,7 +121,7 @@ func (b Brief) Doubted(d record.Doubt) Brief {
 	b.DueUnknown = slices.Clone(b.DueUnknown)
 	var plain []Due
 	for _, due := range b.Due {
-		why, hiding := unseenDose(d, due.After, due.At)
+		why, hiding := unseenDose(d, care{at: due.After, dosed: !due.Undosed}, due.At)
 		due.Why, due.Ask = why, whomToAsk(hiding)
 		if record.InFuture(due.Unstamped, d.Now) {
 			due.Why, due.At = cmp.Or(due.Why, WhyClock), min(due.At, d.Now)

@@ -35,6 +35,8 @@ type List struct {
 	allergies       []allergy
 	byID            map[event.ID]*order // struck orders too, since a dose may name one
 	byDrug          map[string][]*order
+	struck          map[string][]*order // by drug
+	lastCorrection  int64               // when an order was last struck
 	byRequest       map[string][]*order // by the id that each has in its own system
 	given           map[string][]*dose  // by drug
 	counted         map[string][]*dose  // the same by each substance that they count as, once dosesOf is called

@@ -84,16 +84,19 @@ type Order struct {
 	RunningSince int64     `json:"running_since,omitempty"` // when an infusion took its present rate; a lapsed one was running as its stay ended
 	RunningRate  string    `json:"running_rate,omitempty"`
 
-	drugKey    string
-	course     string
-	wantedFrom int64 // see WantedFrom
-	ownDoubt   bool  // it is in doubt for a reason that not every order shares
-	stoppedAt  int64
-	lapsedBy   event.ID // the discharge that ended its stay
-	ownDose    int64    // when the last dose under this order was given
-	inherited  int64    // the lastCare of the order that it replaced, if any
-	lead       int64    // how far the last of its records is dated after its stamp
-	unstamped  int64    // that record's date, if it has no stamp
+	drugKey     string
+	course      string
+	wantedFrom  int64 // see WantedFrom
+	ownDoubt    bool  // it is in doubt for a reason that not every order shares
+	stoppedAt   int64
+	lapsedBy    event.ID // the discharge that ended its stay
+	ownDose     int64    // when the last dose under this order was given
+	made        int64    // when a phone could first show it
+	lastWritten int64    // when its last record was
+	madeAway    bool     // it, or the order that it replaced, was written with no server
+	inherited   int64    // the lastCare of the order that it replaced, if any
+	lead        int64    // how far the last of its records is dated after its stamp
+	unstamped   int64    // that record's date, if it has no stamp
 
 	// These say how far the order can be trusted while older doses are missing.
 	earliest    int64 // the first of its record's times: of care, of writing and of stamping

@@ -122,7 +122,7 @@ func TestNothingIsKnownToBeDueInAnOutageOrARebuild(t *testing.T) {
 		before := w.chart()
 		w.doubt = doubt
 		p := w.chart()
-		w.expect(why, p.Brief, drugs.Brief{DueUnknown: []drugs.Due{{Drug: "morphine", At: at, Why: why, After: at, Order: order, Slot: 1}}})
+		w.expect(why, p.Brief, drugs.Brief{DueUnknown: []drugs.Due{{Drug: "morphine", At: at, Why: why, After: at, Undosed: true, Order: order, Slot: 1}}})
 		w.expect("a stored row", before.Doubted(doubt), p.Brief)
 		w.expect("stored orders", drugs.Doubted(before.Orders, doubt), p.Orders)
 		w.expect("what was stored", []any{len(before.Due), before.Orders[0].DueState}, []any{1, drugs.DueYes})

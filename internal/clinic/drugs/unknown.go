@@ -30,11 +30,26 @@ const mostEarly = 2 * hour
 // mostAsked is how many phones an order names.
 const mostAsked = 3
 
-// unseenDose is the one rule for whether a reader may lack a dose that follows one time, and is due at another. It gives
+// A care is the last that an order has had: its making, or a dose. The zero value is doubted by every silence.
+type care struct {
+	at    int64 // by the earliest of the clocks that date it
+	dosed bool
+}
+
+// mayBeFollowedBy reports whether a silent phone could have given the next dose. One that fell silent in use may be
+// at work where the server cannot hear it, and a colleague can bring a new order there. So only a dose ends that doubt at once.
+func (c care) mayBeFollowedBy(s silence.Silence) bool {
+	if s.InUse && !c.dosed {
+		return c.at <= s.Knew+record.DoseMatters.Milliseconds()
+	}
+	return c.at <= s.Knew
+}
+
+// unseenDose is the one rule for whether a reader may lack a dose that follows some care, and is due at some time. It gives
 // the reason, or nothing, and the silences that could hide such a dose. The doubt must be narrowed to the patient.
-func unseenDose(d record.Doubt, after, due int64) (why string, hiding []silence.Silence) {
+func unseenDose(d record.Doubt, after care, due int64) (why string, hiding []silence.Silence) {
 	for _, s := range d.Silences {
-		if after <= s.Knew && due-mostEarly <= s.Until {
+		if after.mayBeFollowedBy(s) && due-mostEarly <= s.Until {
 			why, hiding = WhyUnheard, append(hiding, s)
 		}
 	}
@@ -57,28 +72,58 @@ func whomToAsk(hiding []silence.Silence) (names []string) {
 	return names
 }
 
-// lastCare is when the order was made, or last had a dose, by the earliest of the clocks that date those.
-func (o Order) lastCare() int64 {
-	if o.ownDose == 0 && o.inherited != 0 {
-		return o.inherited
+// lastCare takes an order that was made out of the server's reach to have been shown to any phone that was, too.
+func (o Order) lastCare() care {
+	switch {
+	case o.ownDose != 0:
+		return care{at: max(o.made, min(o.ownDose, o.lastWritten)) - o.lead, dosed: true}
+	case o.madeAway:
+		return care{}
 	}
-	return max(o.Time, o.ownDose) - o.lead
+	return care{at: min(o.made-o.lead, cmp.Or(o.inherited, o.made))}
 }
 
 // noteForerunners has an order go by the earlier ones of its drug that were open when it was made, or just before.
-// A phone that knows only those could have given a dose that counts against it.
+// A phone that knows only those could have given a dose that counts against it. Nor does it know that one has been struck.
 func (l *List) noteForerunners(o *order) {
 	for _, earlier := range record.Tail(l.byDrug[o.drugKey], record.LeastReach) {
 		ended := cmp.Or(earlier.stoppedAt, earlier.EndsAt, o.Time)
 		if byWriting(earlier.record, o.record) < 0 && !earlier.Completed && o.Time-ended < mostEarly {
-			o.inherited = min(cmp.Or(o.inherited, o.Time), earlier.lastCare())
+			o.inherit(earlier.lastCare())
+		}
+	}
+	for _, struck := range record.Tail(l.struck[o.drugKey], record.LeastReach) {
+		if byWriting(struck.record, o.record) < 0 && o.made-l.lastCorrection < mostEarly {
+			o.inherit(struck.lastCare())
+		}
+	}
+}
+
+func (o *order) inherit(earlier care) {
+	o.madeAway = o.madeAway || earlier == care{}
+	o.inherited = min(cmp.Or(o.inherited, o.made), earlier.at)
+}
+
+// noteStruck lists the struck orders by drug, and notes when the last of them can have been struck.
+func (l *List) noteStruck() {
+	l.struck = map[string][]*order{}
+	for _, r := range l.chart.History {
+		if o := l.byID[r.ID]; o != nil && r.Struck {
+			o.noteClock()
+			l.struck[o.drugKey] = append(l.struck[o.drugKey], o)
+		}
+		if r.Kind == record.KindCorrection && l.byID[r.Ref("target")] != nil || r.Kind == record.KindOrder && r.EnteredInError() {
+			l.lastCorrection = max(l.lastCorrection, r.Written(), r.Entry.Stamped*1000)
 		}
 	}
 }
 
 // noteClock notes how the clock that dated the order's last record stood with the server's, by which silences are timed.
+// An order or a dose is shown from when it is written, whatever later time it states.
 func (o *order) noteClock() {
-	if last := o.lastKnown().Last(); last.Position.Seq == 0 {
+	o.made, o.madeAway = min(o.Time, o.record.Written()), o.record.Entry.Fields.WrittenWhile(event.NoServer)
+	last := o.lastKnown().Last()
+	if o.lastWritten = last.Written(); last.Position.Seq == 0 {
 		o.unstamped = last.Written()
 	} else {
 		o.lead = max(0, last.NoLaterThanStamp(last.Written())-(last.Entry.Stamped+1)*1000)
@@ -106,6 +151,7 @@ func UnorderedHiddenBy(chart []*record.Record, d record.Doubt) []silence.Silence
 // markUnknown withdraws what is said to be due, wherever the chart could hide a dose.
 func (l *List) markUnknown() {
 	loss := l.lastLoss()
+	l.noteStruck()
 	for _, o := range l.orders {
 		if o.Shape == UnknownShape && o.Open() && !o.OnHold {
 			o.DueState, o.UnknownWhy = DueUnknown, WhyTiming

@@ -45,9 +45,26 @@ func (p Place) Then(next Place) Place {
 type journey struct {
 	now, home Place
 	staffed   func(ward string) bool
+	arrival   *record.Record // it put the patient in their ward
+	left      []Departure
 }
 
-func (j *journey) to(next Place) {
+// A Departure is a patient's leaving a ward, which is empty if they were in none.
+type Departure struct {
+	Ward string
+	By   *record.Record
+}
+
+// Departures gives the wards that the patient has left, whether or not a record named those.
+func (c *Chart) Departures(site record.Site) []Departure { return c.journey(site).left }
+
+func (j *journey) to(next Place, by *record.Record) {
+	if j.arrival == nil || next.Ward != "" && !SameWard(next.Ward, j.now.Ward) {
+		if j.arrival != nil && j.arrival != by {
+			j.left = append(j.left, Departure{Ward: j.now.Ward, By: by})
+		}
+		j.arrival = by
+	}
 	if next.Ward != "" && SameWard(next.Ward, j.home.Ward) {
 		j.now = j.home
 	}

@@ -64,7 +64,7 @@ func (c *Chart) Whereabouts(in *record.Inbox, sharedBand bool) Whereabouts {
 func (c *Chart) journey(site record.Site) journey {
 	j := journey{staffed: site.Staffed}
 	if first := c.firstRecord(); first != nil {
-		j.to(Place{Ward: site.WardOf(first)})
+		j.to(Place{Ward: site.WardOf(first)}, first)
 	}
 	for i, s := range c.Stays {
 		j.now.Bed = ""
@@ -75,11 +75,11 @@ func (c *Chart) journey(site record.Site) journey {
 			if filing := c.names.filings[s.Arrival.ID]; ward == "" && filing != nil { // an outside system is in no ward
 				ward = site.WardOf(filing)
 			}
-			j.to(Place{Ward: ward})
+			j.to(Place{Ward: ward}, first)
 		}
 		for _, r := range slices.Concat(s.Landmarks.Of(record.KindRegister), s.Landmarks.Of(record.KindMove)) {
 			if c.isCurrent(r) {
-				j.to(PlaceOf(r))
+				j.to(PlaceOf(r), r)
 			}
 		}
 	}

@@ -115,6 +115,7 @@ type Phone struct {
 	remnants    remnants
 	settled     settled
 	heard       *heard.Table
+	lastNamed   lastNamed
 	recall      recall
 	accessLog   accessLog
 	role        role

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 )
 
 // This file is the phone's side of a server that is its relay. Package live has the same for a hub.
@@ -36,6 +37,25 @@ type confirming struct {
 func (p *Phone) Heard(now clock.Now) *heard.Table {
 	p.heard.Advance(now)
 	return p.heard
+}
+
+// lastNamed is the phones that a server last named as silent, of which the table has no row.
+type lastNamed struct {
+	term   event.Term
+	phones []event.PhoneID
+}
+
+// RecallSilences takes those that the server of some term named, so that no later relay excuses them by an older row.
+func (p *Phone) RecallSilences(now clock.Now, term event.Term, silences []silence.Silence) {
+	p.lastNamed = lastNamed{term: term}
+	for _, s := range silences {
+		if s.Phone != p.outbox.next.Phone && p.Heard(now).Recall(s, p.SiteTime(now)) {
+			p.lastNamed.phones = append(p.lastNamed.phones, s.Phone)
+		}
+	}
+	if p.link != nil && p.link.term != term {
+		p.link.relay.toldVersion = 0
+	}
 }
 
 func (p *Phone) openTable() {
@@ -67,6 +87,9 @@ func (p *Phone) exchangeTables(now clock.Now) {
 	l, self := &p.link.relay, p.outbox.next.Phone
 	if p.signRow(); p.link.term != 0 && p.presence.row.Number != 0 && (l.toldVersion != p.heard.Version() || !l.table.Sent()) {
 		offer := heard.Offer{Self: self, Phones: []event.PhoneID{self}, Clock: p.SiteTime(now)}
+		if p.lastNamed.term != p.link.term {
+			offer.Phones = append(offer.Phones, p.lastNamed.phones...)
+		}
 		if l.table.PeerRelays() {
 			offer.Phones, offer.Relays = p.heard.Everyone(), true
 		}

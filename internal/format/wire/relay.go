@@ -49,7 +49,7 @@ type Entry struct {
 	_     struct{} `cbor:",toarray"`
 	Phone event.PhoneID
 	Row   *post.Row // nil if the receiver has it already, or if there is none
-	InUse bool      // it is left out, since it says only that the phone is in use
+	InUse bool      // it is left out, since it says only that the phone is in use, or a later one does
 	// Number is that row's, or zero if there is none.
 	Number uint64
 	Heard  uint32 // how long ago the phone was last heard

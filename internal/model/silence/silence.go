@@ -12,7 +12,9 @@ type Silence struct {
 	Ward  string        // empty if they may serve any
 	Heard int64         // when the phone was last heard; zero if that is not known
 	InUse bool          // it was in use then, by its own word
-	// Knew is the latest time of an order or a dose that they can have known of.
+	// Row is the number of the phone's newest row that is known of. No earlier one excuses it.
+	Row uint64
+	// Knew is the latest time at which a relay can have told them of an order or a dose.
 	Knew int64
 	// Until is the latest time at which they are taken to have been in use.
 	Until int64

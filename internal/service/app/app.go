@@ -154,6 +154,7 @@ func (a *App) files() *chartcache.Cache {
 		a.chartCache.Exclude(a.void)
 		a.chartCache.Resume(a.ownWrites.self, now())
 		a.fileOutbox()
+		a.recallSilences()
 	}
 	return a.chartCache
 }

@@ -57,7 +57,9 @@ func (a *App) colleaguesOf(patients []*clinic.Summary, wards ...string) (phones 
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
 		table := p.Heard(now)
 		for _, m := range a.otherDevices(p, table, self, listedAt) {
-			ifSilent = append(ifSilent, silence.Silence{Phone: m.Phone, Ward: table.Ward(m), Knew: table.KnewUntil(m.Phone, siteNow)})
+			for _, ward := range table.Wards(m) {
+				ifSilent = append(ifSilent, silence.Silence{Phone: m.Phone, Ward: ward, Heard: table.HeardAt(m.Phone, siteNow)})
+			}
 		}
 	})
 	concerns := clinic.ConcernsAny(patients)
@@ -131,6 +133,15 @@ func (a *App) silences(engine phone.Status) []silence.Silence {
 		silent[i].Heard = cmp.Or(silent[i].Heard, a.asOf(engine)) // if no hub knows, the last list is the last word
 	}
 	return append(silent, all...)
+}
+
+// recallSilences tells the engine whom the last server named. It follows each change of the assurance, and each start.
+func (a *App) recallSilences() {
+	if a.host == nil {
+		return
+	}
+	assurance := a.chartCache.Assurance()
+	a.host.Do(func(p *phone.Phone, now clock.Now) { p.RecallSilences(now, assurance.Term, assurance.Silences) })
 }
 
 // A hubReader is an app with no server. It has a phone's saved writes from the last one, and the rest from its hub.

@@ -165,9 +165,11 @@ func (a *App) adoptList(adopted *heardList) {
 	if a.listed.early = nil; adopted.Early() {
 		a.listed.early = adopted
 	} else if adopted.standing != rebuilding {
+		a.saving.unsaved = a.saving.unsaved || !slices.Equal(a.files().Assurance().Silences, adopted.silences)
 		a.files().Assure(chartcache.Assurance{
 			AsOf: adopted.asOf, Standing: adopted.standing, Term: adopted.Header.Edition.Term, Silences: adopted.silences,
 		})
+		a.recallSilences()
 		a.forgetAnswersOfRebuild(adopted.asked)
 	}
 	a.listed.adopted = adopted.asked

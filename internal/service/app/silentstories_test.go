@@ -33,17 +33,22 @@ var (
 // But after an outage with no hub, any phone may have been used.
 func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
 	seeds := []int{1551, 313583} // each found a rare bug
+	pinned := len(seeds)
 	for i := range *silentStories {
 		seeds = append(seeds, *firstSilentStory+i)
 	}
-	for _, seed := range seeds {
+	for nth, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				w := newSilentWard(t, rand.New(rand.NewPCG(uint64(seed), 0)))
+				paperwork := rand.New(rand.NewPCG(uint64(seed), 1))
 				for range 20 {
 					for range 1 + w.random.IntN(3) {
 						w.step()
+						if nth >= pinned && seed%2 == 0 {
+							w.doPaperwork(paperwork)
+						}
 						w.pass(time.Duration(1+w.random.IntN(3)) * time.Second)
 					}
 					w.judgeForm()

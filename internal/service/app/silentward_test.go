@@ -32,6 +32,10 @@ type silentWard struct {
 	rebuilt      bool
 	serversClock wrongClock
 	doses        []event.ID // so many patients have had their first, in order
+	orders       [silentPatients]struct {
+		id   event.ID
+		body string
+	}
 }
 
 type nurse struct {
@@ -81,7 +85,8 @@ func newSilentWard(t *testing.T, random *rand.Rand) *silentWard {
 	for i := range silentPatients {
 		shape := []string{`"shape":"once"`, `"every_h":4`}[random.IntN(2)]
 		w.write(patient(patientKey(i)), "register", `{"ward":"A"}`)
-		w.write(patient(patientKey(i)), "drug_order", `{"drug":"morphine","dose":"5 mg","route":"IV",`+shape+`}`)
+		w.orders[i].body = `{"drug":"morphine","dose":"5 mg","route":"IV",` + shape + `}`
+		w.orders[i].id = w.write(patient(patientKey(i)), "drug_order", w.orders[i].body)
 	}
 	w.pass(30 * time.Second)
 	return w
@@ -131,9 +136,30 @@ func (w *silentWard) giveDose(n *nurse) {
 
 // giveOutsideDose gives one only if there are phones enough to save it.
 func (w *silentWard) giveOutsideDose(*nurse) {
-	served := slices.DeleteFunc(slices.Clone(w.nurses), func(n *nurse) bool { return !serving(n.Host().Status()) })
-	if len(served) >= event.SafeCopies && len(w.doses) < silentPatients {
+	if w.savesOutsideWrites() && len(w.doses) < silentPatients {
 		w.doses = append(w.doses, w.write(patient(patientKey(len(w.doses))), "drug_dose", `{"drug":"morphine","dose":"5 mg","route":"IV"}`))
+	}
+}
+
+func (w *silentWard) savesOutsideWrites() bool {
+	served := slices.DeleteFunc(slices.Clone(w.nurses), func(n *nurse) bool { return !serving(n.Host().Status()) })
+	return len(served) >= event.SafeCopies
+}
+
+// doPaperwork may have the API strike the next patient's order and send it again, or move a patient who has had a dose.
+// A silent phone hears of neither.
+func (w *silentWard) doPaperwork(random *rand.Rand) {
+	next, draw := len(w.doses), random.IntN(4)
+	switch {
+	case w.down || w.cut || !w.savesOutsideWrites():
+	case draw == 0 && next < silentPatients:
+		w.t.Log("the order of", patientKey(next), "is typed again")
+		w.write(patient(patientKey(next)), "correction", fmt.Sprintf(`{"target":%q}`, w.orders[next].id))
+		w.orders[next].id = w.write(patient(patientKey(next)), "drug_order", w.orders[next].body)
+	case draw == 1 && next > 0:
+		key := patientKey(random.IntN(next))
+		w.t.Log(key, "is moved")
+		w.write(patient(key), "move", `{"ward":"office"}`)
 	}
 }
 

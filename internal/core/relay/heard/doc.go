@@ -12,7 +12,7 @@
 // # Invariants
 //
 //  1. A row is taken only if its phone signed it, and only in place of one with a lower number. No clock orders rows.
-//     A hub's word is enough to drop one for a later one that says the phone is in use, since that can only add doubt.
+//     Any peer's word is enough to drop one for a later one that says the phone is in use, since that can only add doubt.
 //  2. A silent phone is excused only by its own row, under an unbroken watch, and only for a reader that has all that the row names.
 //  3. A phone that is not in the table is not excused.
 //  4. Times go between devices as ages. Where clocks differ, the later one is used, which doubts more.
@@ -35,6 +35,8 @@
 //     unless all answer within 3 s.
 //   - Nothing can show a dose on a phone that was put away, and then taken out where the app's relay could not learn of it.
 //     That holds with a server and with a hub. After over 30 s with neither, every phone must be heard again.
+//   - A phone that has been silent for over 4 hours is not taken to know of an order that was then made with a server. One that
+//     was put away is not taken to know of any such order since the last gap in the watch.
 //   - Nothing can show a dose on another ward's unheard phone, unless that phone had lately recorded care on the chart. To have
 //     opened the chart is not enough. Nor can anything show a dose that such a phone saved in a server's last 24 s, if no phone
 //     in touch holds it.

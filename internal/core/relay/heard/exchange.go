@@ -120,6 +120,8 @@ func (t *Table) entriesFor(x *Exchange, to Peer, offer Offer) (entries []wire.En
 		}
 		out := wire.Entry{Phone: phone, Number: mine.row.Number, Heard: t.age(mine.heard), Lapse: t.age(mine.lapse)}
 		switch {
+		case mine.row.Number == 0 && mine.inUseFrom != 0:
+			out.InUse, out.Number = true, mine.inUseFrom
 		case offer.Abridge && !x.peerRelays && phone != to.Phone && t.saysOnlyInUse(mine.row):
 			out.InUse, x.abridged = true, true
 		case mine.row.Compare(theirs.row) != 0:
@@ -139,6 +141,9 @@ func (t *Table) saysOnlyInUse(row post.Row) bool {
 
 // addsTo reports whether an entry is worth sending to a peer that has another.
 func (e entry) addsTo(theirs entry) bool {
+	if e.row.Number == 0 && e.inUseFrom > theirs.inUseFrom && e.inUseFrom >= theirs.row.Number {
+		return true
+	}
 	if order := e.row.Compare(theirs.row); order != 0 {
 		return order > 0
 	}
@@ -183,6 +188,9 @@ func (t *Table) Merge(x *Exchange, from Peer, m *wire.Table) error {
 			continue
 		}
 		theirs := entry{row: row, heard: t.momentOf(in.Heard), lapse: t.momentOf(in.Lapse)}
+		if in.InUse {
+			theirs.inUseFrom = in.Number
+		}
 		x.has[in.Phone] = theirs
 		if !m.Relays && in.Phone != from.Phone {
 			theirs.lapse = t.now
@@ -204,7 +212,7 @@ func (t *Table) rowOf(in wire.Entry, from Peer) (_ post.Row, genuine bool) {
 	case !listed || member.Phone != in.Phone:
 		return post.Row{}, false
 	case in.InUse:
-		return t.noteInUse(in.Phone, in.Number, from)
+		return t.noteInUse(in.Phone, in.Number)
 	case row != nil && row.PutAway && row.Number <= t.entry(in.Phone).inUseFrom && in.Phone != from.Phone:
 		return post.Row{}, false
 	case row == nil:
@@ -218,18 +226,23 @@ func (t *Table) rowOf(in wire.Entry, from Peer) (_ post.Row, genuine bool) {
 	}
 }
 
-// noteInUse takes a hub's unsigned word that a phone's row of some number says that it is in use. Earlier rows are then
-// dropped, and refused from anyone but the phone itself.
-func (t *Table) noteInUse(phone event.PhoneID, number uint64, from Peer) (_ post.Row, genuine bool) {
+// noteInUse takes a peer's unsigned word that a phone has been in use since its row of some number, or by that row.
+func (t *Table) noteInUse(phone event.PhoneID, number uint64) (_ post.Row, genuine bool) {
 	e := t.entry(phone)
-	if !from.Followed || e.row.Number > number {
+	if e.row.Number > number {
 		return post.Row{}, false
 	}
-	if e.row.Number < number || e.row.PutAway {
-		e.row = post.Row{}
-	}
-	e.inUseFrom = max(e.inUseFrom, number)
+	t.outdate(e, number)
 	return e.row, true
+}
+
+// outdate drops an entry's row, unless it says just that. Such rows are then refused from anyone but the phone itself.
+func (t *Table) outdate(e *entry, through uint64) {
+	if e.row.Number != 0 && (e.row.Number < through || e.row.PutAway) {
+		e.row = post.Row{}
+		t.version++
+	}
+	e.inUseFrom = max(e.inUseFrom, through)
 }
 
 func (t *Table) mergeEntry(mine *entry, theirs entry) {

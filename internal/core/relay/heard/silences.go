@@ -36,14 +36,16 @@ func (t *Table) Silences(devices []roster.Member, reader Reader, siteNow int64) 
 			continue
 		}
 		e := t.entry(m.Phone)
-		s := silence.Silence{Phone: m.Phone, Name: m.Name, Ward: t.Ward(m), Knew: until, Until: until}
+		s := silence.Silence{Phone: m.Phone, Name: m.Name, Row: e.newest(), Knew: until, Until: until}
 		if e.heard != 0 {
 			s.Heard, s.InUse = t.siteTime(e.heard), !e.row.PutAway
 		}
 		if !t.broken && !t.HasTwin(m) {
 			s.Knew = t.siteTime(max(e.heard+heardWithin, e.lapse))
 		}
-		all = append(all, s)
+		for _, s.Ward = range t.Wards(m) {
+			all = append(all, s)
+		}
 	}
 	slices.SortStableFunc(all, func(a, b silence.Silence) int {
 		return cmp.Or(cmp.Compare(b.Knew, a.Knew), cmp.Compare(a.Name, b.Name))
@@ -70,12 +72,13 @@ func (t *Table) MayWrite(m roster.Member) bool {
 	return m.Role.Writes() || row.Number != 0 && !row.PutAway
 }
 
-// Ward is the one that a device takes itself to serve.
-func (t *Table) Ward(m roster.Member) string {
-	if row := t.Row(m.Phone); row.Number != 0 {
-		return row.Ward
+// Wards gives the one that a device serves, and the one that it last took itself to serve, if that is another.
+// It may or may not have heard of its move since.
+func (t *Table) Wards(m roster.Member) []string {
+	if row := t.Row(m.Phone); row.Number != 0 && row.Ward != m.Ward {
+		return []string{row.Ward, m.Ward}
 	}
-	return m.Ward
+	return []string{m.Ward}
 }
 
 // HasTwin reports whether another device that is still waited for has the same key. A row cannot say which of them signed it.
@@ -95,11 +98,27 @@ func (t *Table) setOrigin(siteNow int64) {
 
 func (t *Table) siteTime(at moment) int64 { return t.origin + at.Milliseconds() }
 
-// KnewUntil is the Knew that a phone's Silence has, or would have, but for the time that it takes to miss a phone.
-func (t *Table) KnewUntil(phone event.PhoneID, siteNow int64) int64 {
+// HeardAt is the Heard that a phone's Silence has, or would have. It is the present if that is not known.
+func (t *Table) HeardAt(phone event.PhoneID, siteNow int64) int64 {
 	e := t.entry(phone)
 	if e.heard == 0 {
 		return siteNow
 	}
-	return siteNow - (t.now - max(e.heard, e.lapse)).Milliseconds()
+	return siteNow - (t.now - e.heard).Milliseconds()
+}
+
+// Recall takes a silence that a server named. A relay that was cut off from that server may have an older row, which would
+// excuse the phone. It reports whether this table now knows of a later row than it has, and so should tell the next relay.
+func (t *Table) Recall(s silence.Silence, siteNow int64) (toTell bool) {
+	if s.Row < 2 { // there is no older row
+		return false
+	}
+	e := t.entry(s.Phone)
+	if s.Row > e.newest() {
+		t.outdate(e, s.Row-1)
+		if s.InUse {
+			e.heard = max(e.heard, t.now-max(milliseconds(siteNow-s.Heard), 0))
+		}
+	}
+	return e.row.Number == 0
 }

@@ -51,8 +51,16 @@ type entry struct {
 	heard moment
 	// lapse is when the last gap in the watch ended, if the phone has not been heard since.
 	lapse moment
-	// inUseFrom is the number of a row that says that the phone is in use, if a hub has left that row out.
+	// inUseFrom is a number up to which no row excuses the phone, by another's word: it has been in use since.
 	inUseFrom uint64
+}
+
+// newest is the least number that a row must have to be of use.
+func (e entry) newest() uint64 {
+	if e.row.Number == 0 && e.inUseFrom != 0 {
+		return e.inUseFrom + 1
+	}
+	return e.row.Number
 }
 
 // New makes an empty table.
