@@ -125,7 +125,7 @@ func TestADoseThatNamesNoOrderCountsAgainstTheOneThatFits(t *testing.T) {
 		if c.dueAfter != 0 {
 			due = []drugs.Due{{Drug: patient(t, s, "P").Orders[0].Drug, At: s.Now.Add(c.dueAfter).UnixMilli()}}
 			due[0].After = s.Now.Add(min(c.dueAfter, 0)).UnixMilli() // the dose if it counts, or else the order
-			due[0].Undosed = c.dueAfter < 0 && !c.given
+			due[0].Undosed = c.dueAfter < 0
 		}
 		s.Write(2, "P", "drug_dose", "%s", c.dose)
 		p := patient(t, s, "P")

@@ -44,11 +44,11 @@ func TestNoGivenDoseIsPlainlyDue(t *testing.T) {
 				w := newSilentWard(t, rand.New(rand.NewPCG(uint64(seed), 0)))
 				paperwork := rand.New(rand.NewPCG(uint64(seed), 1))
 				for range 20 {
+					if nth >= pinned && seed%2 == 0 {
+						w.doPaperwork(paperwork)
+					}
 					for range 1 + w.random.IntN(3) {
 						w.step()
-						if nth >= pinned && seed%2 == 0 {
-							w.doPaperwork(paperwork)
-						}
 						w.pass(time.Duration(1+w.random.IntN(3)) * time.Second)
 					}
 					w.judgeForm()
