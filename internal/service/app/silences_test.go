@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/transport"
@@ -386,8 +387,10 @@ func TestChangingAnOrdersAmountEndsNoDoubt(t *testing.T) {
 			w.work(time.Minute)
 			w.bea.wantOnBoard(0, 1)
 		}
+		w.amal.Close()
+		w.idleFor(record.DoseMatters) // until then, any new order may have reached her
 		w.bea.write("P-1", "drug_order", `"body":{"drug":"cefazolin","every_h":8}`)
-		w.work(time.Minute)
+		w.bea.use(time.Minute, onScreen)
 		w.bea.wantOnBoard(1, 1)
 	})
 }
