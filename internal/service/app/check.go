@@ -16,6 +16,8 @@ const (
 	// patience is how long a check waits for what it lacks, before it says that it lacks it.
 	patience  = 3 * time.Second
 	lookAgain = 50 * time.Millisecond
+	// longestLook is the most that one try counts for. While the phone stands still no answer can reach it, so that is no silence.
+	longestLook = 500 * time.Millisecond
 )
 
 var (
@@ -40,12 +42,15 @@ type check struct {
 func checked[In, Out any](a *App, try func(*check, In) (Out, error)) func(In) (Out, error) {
 	return func(in In) (out Out, err error) {
 		c := &check{App: a, began: time.Now()}
-		for {
+		var waited time.Duration
+		for looked := c.began; ; {
 			err = c.once(func() (err error) {
 				out, err = try(c, in)
 				return err
 			})
-			if err != nil || !c.waiting || time.Since(c.began) >= patience {
+			waited += min(time.Since(looked), longestLook)
+			looked = time.Now()
+			if err != nil || !c.waiting || waited >= patience {
 				return out, err
 			}
 			if c.unread {
