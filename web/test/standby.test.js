@@ -34,6 +34,22 @@ async function heldBack(engines, began) {
   return last ? last.opened - Math.max(last.asked, began) : 0;
 }
 
+/** Starts a watch that leaves out the time for which this machine stands still. It gives what stops it, in milliseconds. */
+function startWatch() {
+  let [looked, elapsed] = [Date.now(), 0];
+  function look() {
+    const gap = Date.now() - looked;
+    looked += gap;
+    if (gap < 1000) elapsed += gap;
+  }
+  const looking = setInterval(look, 20);
+  return () => {
+    clearInterval(looking);
+    look();
+    return elapsed;
+  };
+}
+
 test("a standby at another address replaces a destroyed server", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());
@@ -103,10 +119,10 @@ test("a standby at another address replaces a destroyed server", async (t) => {
   async function replace(start) {
     await site.destroy();
     await sleep(outageMs);
-    const began = Date.now();
+    const [began, stopWatch] = [Date.now(), startWatch()];
     await start();
     await eventually(() => assert.equal(JSON.parse(site.run("status", "--json")).state, "whole"));
-    const seconds = (Date.now() - began - (await heldBack(engines, began))) / 1000;
+    const seconds = (stopWatch() - (await heldBack(engines, began))) / 1000;
     assert.equal((await site.api("board")).patients.length, 3);
     return seconds;
   }
