@@ -3,7 +3,7 @@
 Each file here is one design decision: the problem, the options with their numbers, what failed, and what was chosen. [bugs](bugs) has a file for each bug, named by its id.
 An entry describes the code as it was when it was written. [The manual](../README.md#the-manual) describes it as it is.
 
-**The commits between `78995941`, which is 0.8.0, and `436d9749` were not kept.** Their work is in `436d9749` and the three commits after it.
+**The commits between `78995941`, which is 0.8.0, and `9993d0f5` were not kept.** All their work is in `9993d0f5`.
 So an id from that span cannot be checked out, and the figures that were measured at one cannot be repeated there. That includes the commit that had 0.8.0's design under the later drill.
 
 To start, read these:
