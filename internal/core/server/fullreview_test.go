@@ -6,6 +6,8 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/held"
+	"lifeboat/internal/model/event"
 )
 
 func TestExcludedRunsAreKeptWhileTheReviewIsFull(t *testing.T) {
@@ -33,4 +35,27 @@ func TestExcludedRunsAreKeptWhileTheReviewIsFull(t *testing.T) {
 	s.store.Delete(filler)
 	s.restart()
 	s.expectReview(20)
+}
+
+func TestExcludedRunsThatAFullReviewTurnedAwayComeOnceThereIsRoom(t *testing.T) {
+	s := newSite(t, server.Config{}, make([]phone.Config, 7)...)
+	away, present := s.phones[:3], s.phones[3:]
+	s.writeOn(present, 1)
+	s.syncAll()
+	for _, p := range present {
+		s.unplug(p)
+	}
+	s.writeOn(away, 20)
+	s.replaceAndRevoke(present)
+	filler := event.Event{ID: event.ID{Phone: 7, Boot: 1, Counter: 1}, Entities: []event.Entity{{Type: "patient", Key: "Q"}}, Kind: "note", Body: []byte(`{}`)}
+	s.store.Put(held.Key(filler.ID), append(filler.Append([]byte{1}), make([]byte, 256<<20)...))
+	s.restart()
+	s.connect(s.phones...)
+	s.run(15 * time.Second)
+	s.expectException("20 events that must wait")
+	check(t, s.server.RejectEvents([]event.ID{filler.ID}))
+	s.run(15 * time.Second)
+	if waiting := s.server.HeldForReview().Waiting(); len(waiting) != 20 {
+		t.Errorf("%d of the 20 are held", len(waiting))
+	}
 }

@@ -16,6 +16,7 @@ func (s *Server) tendQueue() {
 		s.rebuild.reviewDue = s.now.Mono + every
 		q.Rejudge(mostRejudged)
 		if q.MakeRoom() {
+			s.rebuild.salvager.AskAgain()
 			s.openTerm() // a phone offers a write that went to review only once in a term
 		}
 		s.findTwins()

@@ -143,16 +143,21 @@ func (s *Salvager) Examine(r OpenRun) {
 		return
 	}
 	valid := s.valid(r)
-	ids := make([]event.ID, len(r.entries))
+	ids, unheld := make([]event.ID, len(r.entries)), false
 	for i := range r.entries {
 		e := &r.entries[i]
 		ids[i] = e.ID
 		s.noteUnsalvaged(e.Position, e.ID)
 		if !valid.Has(e.Position) {
-			ids[i] = s.queue.holdEntry(e)
+			if ids[i] = s.queue.holdEntry(e); e.Body != nil && !e.IsWrapper() && !s.hasBody(ids[i]) {
+				unheld = true
+			}
 		}
 	}
 	s.examined[runstore.MarkOf(r.run)] = ids
+	if unheld {
+		s.unheld[runstore.MarkOf(r.run)] = event.Spans{r.run.Seal.Span()}
+	}
 	s.noteNamesOnly(r)
 	if r.run.Parts().Has(run.Whole) {
 		s.coded.noteExamined(runstore.ItemOf(r.run).Carries())

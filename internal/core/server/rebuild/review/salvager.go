@@ -34,9 +34,10 @@ type Salvager struct {
 	examining  bool                         // a job is under way
 	own        []runstore.Item              // this server's excluded runs, whose valid entries are still to be sealed again
 	coded      excludedShares
-	dockets    map[runstore.Mark]bool   // those of the examined runs that are dockets
-	namesOnly  map[runstore.Mark]naming // the examined runs that lack bodies
-	left       map[string]event.Span    // the blocks of the shares that phones have left on the disk, by key
+	dockets    map[runstore.Mark]bool        // those of the examined runs that are dockets
+	namesOnly  map[runstore.Mark]naming      // the examined runs that lack bodies
+	unheld     map[runstore.Mark]event.Spans // the positions of the examined runs that the queue had no room for
+	left       map[string]event.Span         // the blocks of the shares that phones have left on the disk, by key
 	releasedAt time.Duration
 	retriedAt  time.Duration
 }
@@ -80,7 +81,7 @@ func (a *Ask) Message(first wire.Read) wire.Message {
 func NewSalvager(h *history.History, table *clients.Table, queue *Queue) *Salvager {
 	s := &Salvager{history: h, clients: table, queue: queue, examined: map[runstore.Mark][]event.ID{}, unsalvaged: map[event.Position]event.ID{}}
 	s.namesOnly = map[runstore.Mark]naming{}
-	s.dockets = map[runstore.Mark]bool{}
+	s.dockets, s.unheld = map[runstore.Mark]bool{}, map[runstore.Mark]event.Spans{}
 	s.loadTraces()
 	return s
 }
@@ -105,6 +106,22 @@ func (s *Salvager) Quarantine(damage *repair.Log) {
 		for i := range entries {
 			s.queue.holdEntry(&entries[i])
 		}
+	}
+}
+
+// AskAgain is for when the queue has room. It has the runs that did not fit fetched and examined once more, wherever they are.
+func (s *Salvager) AskAgain() {
+	if len(s.unheld) == 0 {
+		return
+	}
+	for mark, positions := range s.unheld {
+		delete(s.examined, mark)
+		s.coded.examined = s.coded.examined.Minus(positions)
+	}
+	clear(s.unheld)
+	s.own = s.history.Runs.Withheld()
+	for _, h := range s.clients.All {
+		s.held.Of(h).asked = asked{}
 	}
 }
 
