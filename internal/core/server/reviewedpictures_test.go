@@ -100,3 +100,23 @@ func TestAPictureKeepsItsPositionThroughAReviewAndAnImport(t *testing.T) {
 		t.Errorf("the pictures are %+v", pictures)
 	}
 }
+
+func TestWhatAwaitsReviewInNoWrapperCountsAsLostWithTheServer(t *testing.T) {
+	s, phones := working(t, "a", "b", "c", "stolen")
+	s.putAway(phones[3])
+	check(t, s.server.Revoke("stolen"))
+	s.takePicture(phones[3].Phone, 9<<20)
+	s.takePicture(phones[3].Phone, event.LeastPicture) // beyond the room for pictures
+	first := phones[3].Outbox()[0].ID
+	s.wake(phones[3])
+	s.run(30 * time.Second)
+	warned := func(x server.Exposure) bool { return strings.Contains(strings.Join(x.Warnings, " "), "await review") }
+	if x := s.server.Exposure(); x.Server != 1 || !warned(x) {
+		t.Errorf("%d would be lost, and the warnings are %q", x.Server, x.Warnings)
+	}
+	check(t, s.server.AcceptEvents([]event.ID{first}))
+	s.run(30 * time.Second)
+	if x := s.server.Exposure(); x.Server != 0 || warned(x) {
+		t.Errorf("with room for its wrappers, %d would be lost, and the warnings are %q", x.Server, x.Warnings)
+	}
+}

@@ -83,3 +83,25 @@ func TestRecordsThatAStickBringsToReviewHaveStillSeenEachOther(t *testing.T) {
 		t.Errorf("they were accepted as %+v", accepted)
 	}
 }
+
+func TestAStickAloneBringsBackWhatWasHeldBeyondTheRoomForWrappers(t *testing.T) {
+	t.Parallel()
+	site, first, phones := newSiteWithStick(t)
+	site.enrol(first, "stolen")[0].stop()
+	run(t, "revoke", "phone", "--data", first.dir, "stolen")
+	stolen := site.runPhone("stolen")
+	const notes = 11 // of which nine are wrapped
+	for range notes {
+		stolen.input(fmt.Sprintf(`{"type":"patient","key":"P-1","kind":"note","body":{"text":%q}}`, strings.Repeat("x", 1_000_000)))
+	}
+	awaitHeld := func(at *server) {
+		eventually(t, "its writes are held", func() bool { return at.statusField("for_review").Int() == notes })
+	}
+	awaitHeld(first)
+	first.awaitStickAsOfNow()
+	first.destroy()
+	for _, p := range append(phones, stolen) {
+		p.kill()
+	}
+	awaitHeld(site.blank("second", anyPort, "--copy", site.path("stick")))
+}

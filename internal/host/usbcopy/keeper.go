@@ -169,14 +169,13 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Addresses: []string{ownServer}, Skip: func(url string) bool { return url != ownServer },
 	})
 	defer mirror.Close()
-	handed := false // the server has had what an earlier release held for review in this copy
+	forReview := &heldCopier{Keeper: k, volume: v, paced: paced}
 	packed := k.cfg.Card == nil
 	for wake.After(ctx, lookEvery) && v.present() {
 		if err := v.disk.ReadFault(); err != nil {
 			return err
 		}
-		handed = handed || k.handOverHeld(ctx, v) == nil
-		idle := k.review(ctx, mirror)
+		idle := k.review(ctx, mirror, forReview.catchUp(ctx) == nil)
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
 			packed = true
@@ -200,8 +199,9 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 	return site, func() bool { return false }, err
 }
 
-// review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle.
-func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool) {
+// review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle. It is told
+// whether the copy has the held events that have no wrapper.
+func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host, hasHeld bool) (idle bool) {
 	var seen phone.Status
 	var entries int
 	mirror.Do(func(p *phone.Phone, _ clock.Now) {
@@ -216,11 +216,11 @@ func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host) (idle bool)
 		s.Entries = entries
 		s.Bytes = seen.Bytes
 		s.Damage = seen.Damage
-		if asOf := time.UnixMilli(seen.AsOf).UTC(); seen.Online && seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
+		if asOf := time.UnixMilli(seen.AsOf).UTC(); hasHeld && seen.Online && seen.AsOf != 0 && !asOf.Equal(s.AsOf) {
 			s.AsOf = asOf
 			k.synced = time.Now()
 		}
-		if seen.Online && seen.AsOf != 0 {
+		if hasHeld && seen.Online && seen.AsOf != 0 {
 			s.State = Current
 		}
 	})

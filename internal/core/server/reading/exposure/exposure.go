@@ -24,6 +24,7 @@ package exposure
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -56,6 +57,7 @@ type Facts struct {
 	SmallestShift *int    // nil until that is known
 	PhonesFull    bool    // what room is left is kept for repairs
 	NoCustody     bool
+	Unwrapped     int // how many records await review that the phones have not been given
 }
 
 // A Phone is one that is relied on.
@@ -145,6 +147,10 @@ func Of(f Facts) Exposure {
 	x.RoomUntil = f.roomUntil(x.Room)
 	x.Warnings = append(x.warnings(f.now()), x.Large.warnings()...)
 	x.Warnings = append(x.Warnings, f.writtenOffWarnings()...)
+	if f.Unwrapped > 0 {
+		x.Warnings = append(x.Warnings, fmt.Sprintf("Records that await review, and that the phones have not been given: %d. "+
+			"Only this server and its USB copy are known to have them. Have a clinician decide them soon.", f.Unwrapped))
+	}
 	x.Ward, x.WorstWard = f.worstWard(ofWard, copies[0], x.Server)
 	return x
 }
@@ -184,10 +190,10 @@ func (f Facts) symbolsOn(counts func(Phone) bool) symbols {
 }
 
 // lost counts the held entries that have no plain copy left, and that some symbols would not decode to once any so many
-// of their phones had gone.
+// of their phones had gone. It adds the records under review that only the server is known to have.
 func (f Facts) lost(plain event.Spans, s symbols, phonesGone int) int {
 	coded := f.History.LessApart(s.tally.Outlives(phonesGone)).Union(s.album.Outlives(phonesGone))
-	return f.History.Ledger.CountHeld(f.History.Extent.Minus(plain).Minus(coded))
+	return f.History.Ledger.CountHeld(f.History.Extent.Minus(plain).Minus(coded)) + f.Unwrapped
 }
 
 // worstWard is the ward whose phones would take most with them. Its name is empty if none would take more than the server.

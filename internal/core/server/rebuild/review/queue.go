@@ -98,6 +98,12 @@ func (q *Queue) Has(id event.ID) bool {
 	return has
 }
 
+// Count is how many events are in the queue's store, decided or not. It never falls.
+func (q *Queue) Count() int { return len(q.sizes) }
+
+// Read gives one of them.
+func (q *Queue) Read(id event.ID) (event.Event, error) { return held.Read(q.store, held.Key(id)) }
+
 // put stores an event, unless one is stored under its id or the queue is full.
 func (q *Queue) put(e *event.Event) {
 	key := held.Key(e.ID)

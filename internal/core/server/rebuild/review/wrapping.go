@@ -323,3 +323,12 @@ func (q *Queue) Uncopied(unsafe func(event.Spans) event.Spans) int {
 	}
 	return n
 }
+
+// Unwrapped is the held events that are in no wrapper, in each author's order. No phone, spare or mirror is given those.
+func (q *Queue) Unwrapped() []event.ID {
+	hasBody := map[event.ID]bool{}
+	for s, done := range q.wrapping.done {
+		hasBody[s.ID] = hasBody[s.ID] || done.bytes > event.EntryWeight
+	}
+	return slices.DeleteFunc(q.IDs(), func(id event.ID) bool { return hasBody[id] })
+}
