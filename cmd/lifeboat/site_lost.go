@@ -35,6 +35,7 @@ type lossGuide struct {
 
 	choice      control.LossStep
 	yes, cancel bool
+	repeats     bool // the choice is that of a recovery that has finished
 }
 
 func newSiteLostCommand() *cobra.Command {
@@ -55,16 +56,20 @@ func newSiteLostCommand() *cobra.Command {
 			if g.kit, err = kit.Load(options.kitPath); err != nil {
 				return err
 			}
+			loss := folder.LoadSiteLoss(cfg.Dir)
+			if g.repeats, err = g.choice.Repeats(loss, time.Now()); err != nil {
+				return err
+			}
 			g.cmd, g.client, g.typed = cmd, control.NewClient(cfg.Dir), linesOf(cmd.InOrStdin())
 			switch _, err := g.client.Role(cmd.Context()); {
 			case !errors.Is(err, control.ErrNotRunning):
 				return g.guide(cmd.Context())
 			case !g.cancel:
 				return g.serveAndGuide(&cfg, &options)
-			case folder.LoadSiteLoss(cfg.Dir).Stage != folder.Choosing:
+			case loss.Stage != folder.Choosing:
 				return control.ErrNothingToCancel
 			}
-			return confirm(cmd, folder.SaveSiteLoss(cfg.Dir, folder.SiteLoss{}), cancelled)
+			return confirm(cmd, folder.SaveSiteLoss(cfg.Dir, loss.BeforeChoosing()), cancelled)
 		},
 	}
 	serverDataFlag(cmd, &cfg.Dir)
@@ -113,7 +118,7 @@ func (g *lossGuide) serveAndGuide(cfg *serverhost.Config, options *serveOptions)
 	if err := cmp.Or(err, options.apply(g.cmd, cfg)); err != nil {
 		return err
 	}
-	cfg.SiteLost = folder.LoadSiteLoss(cfg.Dir).Stage != folder.Recovered || g.choice.At != ""
+	cfg.SiteLost = !g.repeats
 	var showLog func()
 	cfg.Log, showLog = quietLog(cfg.Log)
 	ctx, stop := context.WithCancelCause(g.cmd.Context())
@@ -141,8 +146,8 @@ func (g *lossGuide) guide(ctx context.Context) error {
 		return err
 	case g.cancel:
 		return confirm(g.cmd, g.takeBack(ctx), cancelled)
-	case state.Stage == folder.Recovered && g.choice.At == "":
-		tell(g.cmd, "This server has taken a lost site's place already. After another raid, give --at.")
+	case g.repeats:
+		tell(g.cmd, "This server has taken a lost site's place already, and nothing more was revoked. After another raid, give --at with its date and time.")
 		return g.report(ctx)
 	case state.Stage != folder.Gathering:
 		if err := cmp.Or(g.restartingStep(ctx, control.LossBegin), ctx.Err()); err != nil {
@@ -163,7 +168,7 @@ func (g *lossGuide) takeBack(ctx context.Context) error {
 	if err := g.restartingStep(ctx, control.LossCancel); err != nil {
 		return err
 	}
-	_, err := g.await(ctx, func(state control.SiteLoss) bool { return state.Stage == folder.NotLost })
+	_, err := g.await(ctx, func(state control.SiteLoss) bool { return state.Stage != folder.Choosing })
 	return err
 }
 

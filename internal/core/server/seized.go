@@ -19,6 +19,20 @@ const mostWitnessed = 2048
 // Door is the one at which devices wait until the operator has named the survivors.
 func (s *Server) Door() *admission.Door { return &s.door }
 
+// CanTakeOver reports whether the server has a term, or has the site's roster and lacks a term only because its door is shut.
+func (s *Server) CanTakeOver() bool { return s.terms.Open() != 0 || s.terms.Due(false) }
+
+// TakeOver opens a term if there is none, though the door is shut. After that the site cannot be left as it was.
+func (s *Server) TakeOver() error {
+	if s.terms.Due(false) {
+		s.openTerm()
+	}
+	if s.terms.Open() == 0 {
+		return ErrNotStamping
+	}
+	return nil
+}
+
 // PhoneCalls reports whether a phone is connected, or is waiting at the door.
 func (s *Server) PhoneCalls(phone event.PhoneID) bool {
 	h := s.clients.Device(phone)

@@ -12,8 +12,9 @@ import (
 
 // Package terms decides when a term opens and closes. This file does what follows from that in the other parts.
 
+// considerTerm opens none behind a shut door. The operator may yet cancel, and the site would take the term for a takeover.
 func (s *Server) considerTerm() {
-	if s.cfg.Rehearsal == nil && (s.terms.Due(s.cfg.New) || s.terms.LogIsLong() || s.pageIsRipe()) {
+	if s.cfg.Rehearsal == nil && !s.door.ShutToPhones() && (s.terms.Due(s.cfg.New) || s.terms.LogIsLong() || s.pageIsRipe()) {
 		s.openTerm()
 	}
 }

@@ -318,3 +318,17 @@ func TestAServerThatWasAtWorkFlagsWhatItTookFromAThiefAndCancelsItsSlips(t *test
 	first.awaitReviewOf("forged", "forged again")
 	first.hasOnly([]string{"before the raid", "a survivor's"}, []string{"forged again"})
 }
+
+func TestTheSameLineAgainGivesTheReportAndRevokesNoNewPhone(t *testing.T) {
+	t.Parallel()
+	site, first, phones := team(t, raidedNames[:4]...)
+	phones[0].register("P-1", "Yusuf")
+	lost := []string{"site-lost", "--data", first.dir, "--kit", site.kit, "--yes", "--at", raidTime(), "--survivors"}
+	says(t, run(t, append(lost, "amal,bea")...), "Revoked: 2 phones")
+	newcomer := site.enrol(first, "gus")[0]
+	says(t, run(t, append(lost, "amal,bea")...), "Revoked: 2 phones")
+	refused(t, "nothing was revoked", append(lost, "amal")...)
+	first.stop()
+	start(t, append(lost, "amal,bea", "--listen", first.address())...).awaitLog("This machine is the server now")
+	newcomer.note("safe", "after the raid")
+}

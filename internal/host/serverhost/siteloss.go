@@ -20,7 +20,7 @@ func (h *Host) SiteLoss() folder.SiteLoss { return *h.loss.Load() }
 func (h *Host) loadSiteLoss() (err error) {
 	loss := folder.LoadSiteLoss(h.cfg.Dir)
 	if h.cfg.SiteLost && !loss.Unfinished() {
-		loss = folder.SiteLoss{Stage: folder.Choosing, WasMirror: loss.WasMirror || h.cfg.Mirror}
+		loss = loss.Begun(h.cfg.Mirror)
 		err = folder.SaveSiteLoss(h.cfg.Dir, loss)
 	}
 	h.loss.Store(&loss)

@@ -128,7 +128,7 @@ func describeLoss(ctx context.Context, host *serverhost.Host, loss folder.SiteLo
 		return state, nil
 	}
 	err := host.Peek(ctx, func(s *server.Server) {
-		state.CanChoose, state.Now = s.Term() != 0, siteNow(s)
+		state.CanChoose, state.Now = s.CanTakeOver(), siteNow(s)
 		state.Zone = cmp.Or(s.Roster().Setting(roster.SettingZone), state.Now.Format("MST"))
 		for _, m := range unrevokedPhones(s) {
 			state.Phones = append(state.Phones, LossDevice{Name: m.Label, About: m.Ward, Calling: s.PhoneCalls(m.Phone), Safe: slices.Contains(loss.Survivors, m.Phone)})
@@ -168,12 +168,12 @@ func TakeLossStep(ctx context.Context, host *serverhost.Host, k *kit.Kit, step L
 		if loss.Unfinished() || leads(host) {
 			return SiteLossOf(ctx, host)
 		}
-		return SiteLoss{Stage: folder.Choosing}, host.RestartAs(folder.SiteLoss{Stage: folder.Choosing, WasMirror: loss.WasMirror || host.Role().Mirror}, k)
+		return SiteLoss{Stage: folder.Choosing}, host.RestartAs(loss.Begun(host.Role().Mirror), k)
 	case LossCancel:
 		if loss.Stage != folder.Choosing {
 			return SiteLoss{}, ErrNothingToCancel
 		}
-		return SiteLoss{}, host.RestartAs(folder.SiteLoss{}, k)
+		return SiteLoss{}, host.RestartAs(loss.BeforeChoosing(), k)
 	case LossPreview, LossChoose:
 		return choose(ctx, host, step)
 	case LossFinish:
@@ -183,20 +183,26 @@ func TakeLossStep(ctx context.Context, host *serverhost.Host, k *kit.Kit, step L
 }
 
 func choose(ctx context.Context, host *serverhost.Host, step LossStep) (SiteLoss, error) {
-	loss := folder.SiteLoss{Stage: folder.Gathering, WasMirror: host.SiteLoss().WasMirror}
+	loss := folder.SiteLoss{Stage: folder.Gathering, WasMirror: host.SiteLoss().WasMirror, At: step.At, Phones: step.Phones}
 	if host.SiteLoss().Stage == folder.Gathering {
 		return SiteLoss{}, errors.New("the survivors have been named already; finish that first, and then revoke any other device")
 	}
 	var stampedSince int
 	_, err := change(ctx, host, func(s *server.Server) (err error) {
-		if s.Term() == 0 {
+		if !s.CanTakeOver() {
 			return server.ErrNotStamping
 		}
 		if err = readChoice(s, step, time.Unix(host.Identity().Founded, 0), &loss); err != nil {
 			return err
 		}
+		if earlier := host.SiteLoss().BeforeChoosing(); covers(earlier, loss.Seized) {
+			return errCovered(earlier)
+		}
 		if step.Step == LossPreview {
 			stampedSince, err = s.CountStampedAfter(loss.Seized)
+			return err
+		}
+		if err := s.TakeOver(); err != nil {
 			return err
 		}
 		if err := cancelSlips(s); err != nil {
@@ -215,6 +221,32 @@ func choose(ctx context.Context, host *serverhost.Host, step LossStep) (SiteLoss
 		state.Stage, state.Consequences = host.SiteLoss().Stage, state.consequences(stampedSince)
 	}
 	return state, err
+}
+
+// covers reports whether a finished recovery has dealt with the devices that were lost at a time. Another raid at that time
+// would revoke every phone that has been enrolled since.
+func covers(loss folder.SiteLoss, at time.Time) bool {
+	return loss.Stage == folder.Recovered && !at.After(loss.Chosen)
+}
+
+func errCovered(loss folder.SiteLoss) error {
+	chosen := loss.Chosen.In(loss.Seized.Location()).Format("2006-01-02 15:04:05 MST")
+	return fmt.Errorf("the last raid's survivors were named at %s, so nothing was revoked; give a later time for another raid, or revoke any other device by its name", chosen)
+}
+
+// Repeats reports whether a choice asks only for what a finished recovery has done. It does if it keeps the same survivors, and
+// gives no later time or the same words: on the next day, 14:30 is another time. It fails if it would revoke more at the old time.
+func (step LossStep) Repeats(loss folder.SiteLoss, now time.Time) (bool, error) {
+	if loss.Stage != folder.Recovered || step.At == "" {
+		return loss.Stage == folder.Recovered, nil
+	}
+	at, err := ReadPastTime(step.At, now.In(loss.Seized.Location()))
+	covered := err == nil && covers(loss, at)
+	dropsSome := step.Phones != nil && slices.ContainsFunc(loss.Phones, func(name string) bool { return !slices.Contains(step.Phones, name) })
+	if covered && dropsSome {
+		return false, errCovered(loss)
+	}
+	return covered || step.At == loss.At && !dropsSome, nil
 }
 
 // cancelSlips is for a server that was already at work, whose printed slips may have been left at the site.

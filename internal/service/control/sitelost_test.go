@@ -1,9 +1,12 @@
 package control
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"lifeboat/internal/storage/folder"
 )
 
 func TestTheTimeOfARaidIsReadInTheSitesZoneAndIsNeverToCome(t *testing.T) {
@@ -27,5 +30,28 @@ func TestTheTimeOfARaidIsReadInTheSitesZoneAndIsNeverToCome(t *testing.T) {
 		if !strings.Contains(got, want) {
 			t.Errorf("%q gives %s", text, got)
 		}
+	}
+}
+
+func TestAChoiceRepeatsAFinishedRecoveryUnlessItIsOfALaterRaid(t *testing.T) {
+	seized := time.Date(2027, 3, 1, 14, 30, 0, 0, time.FixedZone("EAT", 3*3600))
+	loss := folder.SiteLoss{Stage: folder.Recovered, Seized: seized, Chosen: seized.Add(time.Hour), At: "14:30", Phones: []string{"amal", "bea"}}
+	for _, c := range []struct {
+		at, phones       string
+		repeats, refused bool
+	}{
+		{at: "14:30", phones: "bea amal", repeats: true}, // as a time, that is of the next day
+		{at: "2027-03-01 15:00", phones: "amal bea gus", repeats: true},
+		{at: "2027-03-01 14:30", phones: "amal", refused: true},
+		{at: "14:30", phones: "amal"},
+		{at: "2027-03-02 14:30", phones: "amal bea"},
+	} {
+		repeats, err := LossStep{At: c.at, Phones: strings.Fields(c.phones)}.Repeats(loss, seized.Add(25*time.Hour).UTC())
+		if repeats != c.repeats || (err != nil) != c.refused {
+			t.Errorf("%+v gives %t and %v", c, repeats, err)
+		}
+	}
+	if left := loss.Begun(false).BeforeChoosing(); !reflect.DeepEqual(left, loss) {
+		t.Errorf("a second recovery that is cancelled leaves %+v", left)
 	}
 }

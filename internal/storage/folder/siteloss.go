@@ -37,6 +37,32 @@ type SiteLoss struct {
 	Chosen    time.Time       `json:"chosen,omitzero"`
 	Survivors []event.PhoneID `json:"survivors,omitempty"`
 	Kept      []trust.Key     `json:"kept,omitempty"` // the other servers that were not lost
+	// At and Phones are the time and the survivors as the operator gave them.
+	At     string   `json:"at,omitempty"`
+	Phones []string `json:"phones,omitempty"`
+
+	// Earlier is a finished recovery, while the survivors of another raid are being chosen.
+	Earlier *SiteLoss `json:"earlier,omitempty"`
+}
+
+// Begun is the first stage after this one. It is told whether the server is running as a mirror.
+func (l SiteLoss) Begun(asMirror bool) SiteLoss {
+	begun := SiteLoss{Stage: Choosing, WasMirror: l.WasMirror || asMirror}
+	if l.Stage == Recovered {
+		begun.Earlier = &l
+	}
+	return begun
+}
+
+// BeforeChoosing is what a cancellation leaves.
+func (l SiteLoss) BeforeChoosing() SiteLoss {
+	switch {
+	case l.Stage != Choosing:
+		return l
+	case l.Earlier != nil:
+		return *l.Earlier
+	}
+	return SiteLoss{}
 }
 
 // Unfinished reports whether a lost server may still be taken for one of the site's.
