@@ -89,6 +89,8 @@ type outbox struct {
 	// ids names the writes that are not refused, and largeIDs those of them that travel apart between phones.
 	ids, largeIDs stretch.Ranges
 
+	lastPictures uint32 // how many of this boot's last writes are pictures
+
 	keepsForms bool // on the disk, for later boots
 
 	batchHead *pending // the first write of the last batch that was asked for
@@ -150,6 +152,11 @@ func (o *outbox) noteForm(w *pending) {
 func (o *outbox) add(e event.Event, token string) Notice {
 	e.ID = o.next
 	e.Detach()
+	if e.NotePicturesBefore(o.lastPictures); e.Detached() {
+		o.lastPictures++
+	} else {
+		o.lastPictures = 0
+	}
 	if e.ID.Counter == 1 || o.mayBeOvertaken() || o.unreadable() > 0 {
 		e.After = o.link
 	}

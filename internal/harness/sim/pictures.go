@@ -59,7 +59,7 @@ func (l *leader) checkPictures(snapshot *server.Snapshot, standing server.Standi
 	missing := event.SpansOf(holes...).Len()
 	said := slices.ContainsFunc(standing.Except, func(line string) bool { return strings.Contains(line, "pictures") })
 	switch {
-	case standing.Pictures.Missing != missing || missing > 0 && !said:
+	case standing.Pictures.Missing-standing.Pictures.Unsent != missing || missing > 0 && !said:
 		return fmt.Errorf("%w: %s lacks %d pictures, and says %+v, except %q", check.ErrHidden, l.machine.name, missing, standing.Pictures, standing.Except)
 	case standing.State == server.Gaps && standing.Missing == 0:
 		return fmt.Errorf("%w: %s says gaps, and lacks only pictures", check.ErrWaited, l.machine.name)

@@ -24,6 +24,7 @@ const (
 	TagKeyCheck      Tag = 3 // see Caller
 	TagCircumstances Tag = 4 // see Circumstances
 	TagBlob          Tag = 5 // see Blob
+	TagAfterPictures Tag = 6 // see PicturesBefore
 
 	FirstServerTag     Tag = 128
 	TagFormerPositions Tag = 128 // the positions that the event has had before

@@ -81,6 +81,23 @@ func (e *Event) Detach() {
 	}
 }
 
+// NotePicturesBefore is for a new event, unless its fields have no room.
+func (e *Event) NotePicturesBefore(n uint32) {
+	if n == 0 {
+		return
+	}
+	if noted := e.Fields.With(TagAfterPictures, string(AppendNumbers(nil, uint64(n)))); len(noted) <= MaxAuthorFields {
+		e.Fields = noted
+	}
+}
+
+// PicturesBefore is how many of the writes just before this one in its boot are pictures, by its author's word. Records overtake
+// pictures, so a server that never gets those needs this to know that no dose is among them.
+func (e *Event) PicturesBefore() uint32 {
+	n, _, _ := cutNumber(e.Fields.Get(TagAfterPictures))
+	return uint32(min(n, uint64(max(e.ID.Counter, 1)-1)))
+}
+
 // Detached reports whether the event's body is a blob.
 func (e *Event) Detached() bool { return e.Fields != "" && e.Fields.Get(TagBlob) != "" }
 

@@ -99,7 +99,7 @@ func (h *History) idsKeptOut() stretch.Ranges {
 	return h.keptOut.ids
 }
 
-// A Skipped is some writes with no stamp that came before one that has. Nothing says which charts they are on.
+// A Skipped is some writes with no stamp that came before one that has. Nothing says which charts they are on, or that they are pictures.
 type Skipped struct {
 	IDs        stretch.Ranges
 	Before     int64 // when that one was stamped, in Unix milliseconds
@@ -122,7 +122,7 @@ func (h *History) skippedBeyond(coming event.Spans) (all []Skipped) {
 		if !some {
 			continue
 		}
-		if ids := (stretch.Ranges{hole}).Minus(h.idsKeptOut()); len(ids) > 0 {
+		if ids := (stretch.Ranges{hole}).Minus(h.idsKeptOut()).Minus(h.picturesIn(skip)); len(ids) > 0 {
 			all = append(all, Skipped{IDs: ids, Before: h.afterSkip(skip).time, WrittenOff: h.Roster.WrittenOffWhole(hole.Phone) || len(ids.Minus(h.Roster.UnsentWrittenOff())) == 0})
 		}
 	}

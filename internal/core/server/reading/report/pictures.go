@@ -15,23 +15,28 @@ type Pictures struct {
 	Coming bool `json:"coming"`
 
 	WrittenOff int `json:"written_off"` // of the missing
+	// Unsent is those of the missing that no server has stamped. They have no positions to write off, so nothing waits for them.
+	Unsent int `json:"-"`
 }
 
 // PicturesOf counts them.
 func PicturesOf(h *history.History, coming bool) Pictures {
-	missing := h.MissingPictures()
+	missing, unsent := h.MissingPictures(), h.SkippedPictures()
 	return Pictures{
-		Held: h.Ledger.Pictures().Held.Len(), Missing: missing.Len(), WrittenOff: missing.Intersect(h.Roster.WrittenOff()).Len(),
-		Coming: coming && len(missing) > 0,
+		Held: h.Ledger.Pictures().Held.Len(), Missing: missing.Len() + unsent, WrittenOff: missing.Intersect(h.Roster.WrittenOff()).Len(),
+		Coming: coming && len(missing) > 0, Unsent: unsent,
 	}
 }
 
-// Awaited is how many missing ones nobody has given up.
-func (p Pictures) Awaited() int { return p.Missing - p.WrittenOff }
+// Awaited is how many missing ones have stamps, and nobody has given up.
+func (p Pictures) Awaited() int { return p.Missing - p.WrittenOff - p.Unsent }
 
 func (p Pictures) exceptions() (lines []string) {
 	if p.Awaited() > 0 {
 		lines = append(lines, fmt.Sprintf("%d pictures that have not arrived", p.Awaited()))
+	}
+	if p.Unsent > 0 {
+		lines = append(lines, fmt.Sprintf("%d pictures that phones took, and have not handed over", p.Unsent))
 	}
 	if p.WrittenOff > 0 {
 		lines = append(lines, fmt.Sprintf("%d missing pictures, written off", p.WrittenOff))
