@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -55,13 +56,15 @@ func printEvacuation(w io.Writer, made control.Evacuation, path string) error {
 	t.row("FILE\tWRISTBAND\tNAME\tWARD\tBED\tALLERGIES RECORDED")
 	left := 0
 	for _, p := range made.Patients {
-		note := ""
 		if p.Problem != "" {
-			left, note = left+1, "NOT PACKED: "+p.Problem
-		} else if !p.Complete {
-			note = "may be incomplete"
+			left++
 		}
-		t.row("%s\t%q\t%q\t%q\t%q\t%q\t%s", cmp.Or(p.File, "-"), p.Key, p.Name, p.Ward, p.Bed, strings.Join(p.Allergies, ", "), note)
+	}
+	for _, p := range slices.Concat(made.Patients, made.LeftOut) {
+		t.row("%s\t%q\t%q\t%q\t%q\t%q\t%s", cmp.Or(p.File, "-"), p.Key, p.Name, p.Ward, p.Bed, strings.Join(p.Allergies, ", "), noteOn(p))
+	}
+	if len(made.LeftOut) > 0 {
+		t.row("Others who may be in care, and are not in this pack: %d. Look for them, and use `lifeboat refer` or paper.", len(made.LeftOut))
 	}
 	if made.Warning != "" {
 		t.row("%s", made.Warning)
@@ -71,4 +74,18 @@ func printEvacuation(w io.Writer, made control.Evacuation, path string) error {
 		return err
 	}
 	return fmt.Errorf("patients who are not in the pack: %d; send their records on paper", left)
+}
+
+func noteOn(p control.Evacuee) string {
+	if p.Problem != "" {
+		return "NOT PACKED: " + p.Problem
+	}
+	var notes []string
+	if p.MayHaveLeft {
+		notes = append(notes, "discharged, and may be back")
+	}
+	if !p.Complete {
+		notes = append(notes, "may be incomplete")
+	}
+	return strings.Join(notes, "; ")
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/core/server/operator/acts"
@@ -14,6 +15,11 @@ import (
 
 // ForReview is the events of revoked phones and servers that are not in the history, in each author's order.
 func (s *Server) ForReview() []event.Event { return s.rebuild.review.Events() }
+
+// ChartsInReview is those that lack a record because it awaits review, in no order. See review.Queue.Charts.
+func (s *Server) ChartsInReview() []event.Entity {
+	return slices.Collect(maps.Keys(s.rebuild.review.Charts(s.clock.Believed(), s.heldChartKeys)))
+}
 
 // Intruded is the events that are in the history and await review, since their phone had been revoked.
 func (s *Server) Intruded() ([]event.Event, error) { return s.rebuild.review.ReadIntruded() }

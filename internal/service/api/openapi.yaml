@@ -1159,7 +1159,7 @@ paths:
                 sender: { type: string }
       responses:
         "200":
-          description: The pack's `id`, its `code` and its `patients`. One who could not be packed has a `problem`.
+          description: The pack's `id`, its `code` and its `patients`. One who could not be packed has a `problem`. `left_out` names others who may be in care, and are in no ward's pack.
           content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } }
         default: { $ref: "#/components/responses/Refusal" }
 

@@ -18,7 +18,7 @@ import (
 type rowStanding struct {
 	State   server.State `json:"state"`
 	Missing int          `json:"missing"`  // entries that are known to be this chart's
-	MayLack bool         `json:"may_lack"` // others could be, or a patient's units of blood may lack some
+	MayLack bool         `json:"may_lack"` // others could be, or await review, or a patient's units of blood may lack some
 }
 
 const (
@@ -36,14 +36,17 @@ type judgement struct {
 // by its number. That takes a read of the row's chart only while the site lacks something, and then only when the row
 // or what the site lacks has changed.
 func (a *api) judgeRows(ctx context.Context, list cases.List) (func(row int) rowStanding, error) {
-	if all, alike := standingOfEveryRow(list); alike {
-		return func(int) rowStanding { return all }, list.Each(func(*cases.Row) error { return ctx.Err() })
-	}
+	all, alike := standingOfEveryRow(list)
 	var standings []*rowStanding
+	var inReview []bool
 	basis := list.Standings.Basis()
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(judgesAtOnce)
 	err := list.Each(func(row *cases.Row) error {
+		if inReview = append(inReview, list.InReview.MayHave(row.Chains...)); alike {
+			standings = append(standings, &all)
+			return ctx.Err()
+		}
 		key := judgement{row.Edition, basis}
 		standing, known := a.judged.Get(key)
 		standings = append(standings, &standing)
@@ -57,7 +60,11 @@ func (a *api) judgeRows(ctx context.Context, list cases.List) (func(row int) row
 		}
 		return ctx.Err()
 	})
-	return func(row int) rowStanding { return *standings[row] }, cmp.Or(judging.Wait(), err)
+	return func(row int) rowStanding {
+		standing := *standings[row]
+		standing.MayLack = standing.MayLack || inReview[row]
+		return standing
+	}, cmp.Or(judging.Wait(), err)
 }
 
 func standingOfEveryRow(list cases.List) (_ rowStanding, alike bool) {

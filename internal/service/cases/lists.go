@@ -42,10 +42,16 @@ type Row struct {
 	FitUntil int64
 }
 
+// InWard reports whether a ward's board has a patient's row. That of the empty ward has them all.
+func (row *Row) InWard(ward string) bool {
+	return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return own == everyWard || stays.SameWard(own, ward) })
+}
+
 // A List is the board, or some units of blood, at one moment.
 type List struct {
 	Standing  server.Standing
 	Standings charts.Standings
+	InReview  InReview
 	// Unread is how many charts have changed and are yet to be folded. Any of them may belong on the list.
 	Unread int
 	// OldUnread is how many others are, which were not in use when they were last read. The standing has an exception for them.
@@ -61,9 +67,7 @@ type List struct {
 // Board calls use with the patients in a ward, or in any if it is empty, most urgent first. It waits for every current chart
 // to be read, unless it is given a deadline. If use returns an error of Each's or of the standings', it may be called again.
 func (x *Index) Board(ctx context.Context, ward string, deadline time.Time, use func(List) error) error {
-	inWard := func(row *Row, _ time.Time) bool {
-		return ward == "" || slices.ContainsFunc(row.Wards, func(own string) bool { return own == everyWard || stays.SameWard(own, ward) })
-	}
+	inWard := func(row *Row, _ *moment) bool { return row.InWard(ward) }
 	return x.readCurrent(ctx, listPatience(deadline, record.PatientType), listOf(boardPrefix, inWard, use))
 }
 
@@ -95,7 +99,7 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 		}
 		maps.Copy(stored, rows)
 	}
-	return use(List{Standing: now.Standing(), Standings: now.standings, Each: func(visit func(*Row) error) error {
+	return use(List{Standing: now.Standing(), Standings: now.standings, InReview: now.inReview, Each: func(visit func(*Row) error) error {
 		for _, key := range slices.Sorted(maps.Keys(stored)) {
 			if !strings.HasPrefix(key, bloodPrefix(onlyInStock)) {
 				continue
@@ -104,7 +108,7 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 			if err := decode(stored[key], &row); err != nil {
 				return err
 			}
-			if !wantedBlood(onlyInStock)(&row, now.Now) {
+			if !wantedBlood(onlyInStock)(&row, now) {
 				continue
 			}
 			if err := visit(&row); err != nil {
@@ -115,8 +119,11 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 	}})
 }
 
-func wantedBlood(onlyInStock bool) func(*Row, time.Time) bool {
-	return func(row *Row, now time.Time) bool { return !onlyInStock || now.UnixMilli() <= row.FitUntil }
+// wantedBlood leaves out of the stock a unit whose record awaits review, since that may be of its discard or its transfusion.
+func wantedBlood(onlyInStock bool) func(*Row, *moment) bool {
+	return func(row *Row, at *moment) bool {
+		return !onlyInStock || at.Now.UnixMilli() <= row.FitUntil && !at.inReview.Names(row.Chains...)
+	}
 }
 
 func bloodPrefix(onlyInStock bool) string {
@@ -130,13 +137,13 @@ func listPatience(deadline time.Time, entityType string) patience {
 	return patience{until: deadline, willDo: !deadline.IsZero(), entityType: entityType}
 }
 
-func listOf(prefix string, wanted func(*Row, time.Time) bool, use func(List) error) func(*reading) error {
+func listOf(prefix string, wanted func(*Row, *moment) bool, use func(List) error) func(*reading) error {
 	return func(r *reading) error {
-		list := List{Standing: r.standing(), Standings: r.standings, Unread: r.unread, OldUnread: r.oldUnread, Early: r.care != nil}
+		list := List{Standing: r.standing(), Standings: r.standings, InReview: r.inReview, Unread: r.unread, OldUnread: r.oldUnread, Early: r.care != nil}
 		list.RowsStale = list.Unread > 0 && prefix != boardPrefix // a patient's row is urgent once it is due
 		list.Each = func(visit func(*Row) error) error {
 			return scan(r.stored, prefix, func(_ string, row *Row) error {
-				if !wanted(row, r.Now) {
+				if !wanted(row, r.moment) {
 					return nil
 				}
 				return visit(row)

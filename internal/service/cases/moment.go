@@ -19,6 +19,7 @@ type moment struct {
 	View
 	number      uint64 // among its follower's looks
 	standings   charts.Standings
+	inReview    InReview
 	site        clinic.Site
 	zoneRules   string
 	reportItems string
@@ -71,7 +72,7 @@ func look(ctx context.Context, backend Backend, withCurrent bool) (m *moment, _ 
 func momentOf(s *server.Server) *moment {
 	return &moment{
 		View: ViewOf(s), decoding: s.Decoding(), standings: s.Standings(), reportItems: s.Roster().Setting(roster.SettingReportItems),
-		heldBack: map[event.PhoneID][]string{}, beginBoardFold: s.BeginBoardFold,
+		heldBack: map[event.PhoneID][]string{}, beginBoardFold: s.BeginBoardFold, inReview: InReviewAt(s),
 	}
 }
 

@@ -14,9 +14,11 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/lacking"
 	"lifeboat/internal/service/referral"
 	"lifeboat/internal/service/spool"
 )
@@ -40,6 +42,8 @@ type Evacuation struct {
 	Made     time.Time `json:"made"`
 	Code     string    `json:"code"`
 	Patients []Evacuee `json:"patients"` // in the order of a ward round
+	// LeftOut is others who are in care or may be, and whom no ward's pack has. Each has a Problem, which says why.
+	LeftOut []Evacuee `json:"left_out,omitempty"`
 	// Warning is set if the server could not be sure that it knew of every patient.
 	Warning string `json:"warning,omitempty"`
 }
@@ -53,6 +57,8 @@ type Evacuee struct {
 	File      string   `json:"file,omitempty"`    // in the pack
 	Problem   string   `json:"problem,omitempty"` // why there is none
 	Complete  bool     `json:"complete"`          // as its cover says
+	// MayHaveLeft is set for one who has a discharge, and is still on the board since they may be back.
+	MayHaveLeft bool `json:"may_have_left,omitempty"`
 }
 
 // Evacuate writes a pack.
@@ -149,39 +155,57 @@ func storeIn(pack *zip.Writer, name string, data []byte) error {
 	return err
 }
 
+// listEvacuees takes everybody on a ward's board, and names any others whom no ward's pack would have.
 func listEvacuees(ctx context.Context, backend Backend, index *cases.Index, ward string) (made Evacuation, err error) {
-	view, err := cases.Look(ctx, backend)
-	if err != nil {
-		return made, err
-	}
-	var rows []listed
-	var standing server.Standing
-	err = retry(ctx, func() error {
-		return index.Board(ctx, ward, time.Time{}, func(list cases.List) error {
-			standing = list.Standing
-			return rowsInto(&rows)(list)
-		})
+	var view cases.View
+	var board listing
+	var lacks lacking.List
+	err = retry(ctx, func() (err error) {
+		if err = index.Board(ctx, "", time.Time{}, board.read); err != nil {
+			return err
+		}
+		// In a rebuild every old chart lacks something, and the warning stands for them all.
+		if view, err = cases.Look(ctx, backend); err == nil && board.standing.Missing > 0 && board.standing.State != server.Rebuilding {
+			lacks, err = lacking.Of(ctx, view.Snapshot)
+		}
+		return err
 	})
 	if err != nil {
 		return made, err
 	}
 	made = Evacuation{Made: view.Now.Truncate(time.Second), Code: referral.NewCode()}
 	made.Site, _, _ = view.Signer()
-	if standing.Now() != server.Whole || standing.Missing > 0 || len(standing.BlindSpells) > 0 {
+	inReview := board.inReview.Unnamed || len(board.inReview.Keys(record.PatientType, nil)) > 0
+	if st := board.standing; st.Now() != server.Whole || st.Missing > 0 || len(st.BlindSpells) > 0 || inReview {
 		made.Warning = "This server may lack records, and so may not know of every patient. Count them at the beds."
 	}
-	for _, row := range rows {
-		if row.Discharged == "" {
-			patient := Evacuee{Key: row.Key, Name: cmp.Or(row.Name, row.Alias), Place: row.Place, Allergies: []string{}}
-			for _, allergy := range row.Allergies {
-				patient.Allergies = append(patient.Allergies, allergy.Substance)
-			}
+	for _, row := range board.rows {
+		switch patient := evacueeOf(row); {
+		case row.row.InWard(ward):
 			made.Patients = append(made.Patients, patient)
+		case !slices.ContainsFunc(row.row.Wards, func(own string) bool { return stays.WardKey(own) != "" }):
+			patient.Problem = "is in care, and has no ward"
+			made.LeftOut = append(made.LeftOut, patient)
 		}
 	}
+	for _, c := range board.mayAlsoBeInCare(lacks) {
+		made.LeftOut = append(made.LeftOut, Evacuee{Key: c.Key, Name: c.Name, Place: c.Place, Allergies: []string{}, Problem: c.Why})
+	}
 	if len(made.Patients) == 0 {
-		return made, BadReferral{errors.New("this server knows of no patient in care there, so nothing was packed")}
+		refusal := "this server knows of no patient in care there, so nothing was packed"
+		for _, patient := range made.LeftOut {
+			refusal += fmt.Sprintf("; %q %s", patient.Key, patient.Problem)
+		}
+		return made, BadReferral{errors.New(refusal)}
 	}
 	slices.SortStableFunc(made.Patients, func(a, b Evacuee) int { return cmp.Or(wardRound(a.Place, b.Place), cmp.Compare(a.Key, b.Key)) })
 	return made, nil
+}
+
+func evacueeOf(row listed) Evacuee {
+	patient := Evacuee{Key: row.Key, Name: cmp.Or(row.Name, row.Alias), Place: row.Place, Allergies: []string{}, MayHaveLeft: row.Discharged != ""}
+	for _, allergy := range row.Allergies {
+		patient.Allergies = append(patient.Allergies, allergy.Substance)
+	}
+	return patient
 }

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +33,7 @@ type LossReport struct {
 	Charts []ChartToCheck `json:"charts"`
 }
 
-// A ChartToCheck has a caution that nobody has ended, or is known to lack records.
+// A ChartToCheck has a caution that nobody has ended, is known to lack records, or has some that await review.
 type ChartToCheck struct {
 	Key  string `json:"key"`
 	Name string `json:"name"`
@@ -187,67 +186,36 @@ func (f lossFacts) next() []string {
 	return steps
 }
 
-// A listed is what is read here of a row of the board, or of the stock of blood.
-type listed struct {
-	Key, Name, Alias, Discharged string
-	Place                        stays.Place
-	Allergies                    []struct{ Substance string }
-	Alerts                       []struct {
-		Kind         string
-		Acknowledged bool
-	}
-}
-
-func (row listed) unchecked() bool {
-	for _, alert := range row.Alerts {
-		if alert.Kind == record.AlertUnchecked && !alert.Acknowledged {
-			return true
-		}
-	}
-	return false
-}
-
-// rowsInto gives a function that reads a list's rows. It starts afresh if it is called again.
-func rowsInto(rows *[]listed) func(cases.List) error {
-	return func(list cases.List) error {
-		*rows = nil
-		return list.Each(func(row *cases.Row) error {
-			*rows = append(*rows, listed{})
-			return json.Unmarshal(row.JSON, &(*rows)[len(*rows)-1])
-		})
-	}
-}
-
-// wardRound orders places by ward and bed, with bed 9 before bed 10.
-func wardRound(a, b stays.Place) int {
-	return cmp.Or(cmp.Compare(a.Ward, b.Ward), len(a.Bed)-len(b.Bed), cmp.Compare(a.Bed, b.Bed))
-}
-
 func chartsToCheck(ctx context.Context, index *cases.Index, lacks lacking.List) ([]ChartToCheck, error) {
-	const caution = "may lack records"
-	var board, stock []listed
-	if err := errors.Join(index.Board(ctx, "", time.Time{}, rowsInto(&board)), index.Blood(ctx, true, time.Time{}, rowsInto(&stock))); err != nil {
+	var board, stock listing
+	if err := errors.Join(index.Board(ctx, "", time.Time{}, board.read), index.Blood(ctx, true, time.Time{}, stock.read)); err != nil {
 		return nil, err
 	}
 	charts, listedAlready := []ChartToCheck{}, map[string]bool{}
-	for _, c := range lacks.Charts {
-		if why := "lacks " + plural(c.Missing, "record"); c.InCare || c.CareUnknown {
-			if c.CareUnknown {
-				why += ", and may be in care"
-			}
-			charts, listedAlready[c.Key] = append(charts, ChartToCheck{Key: c.Key, Name: c.Name, Place: c.Place, Why: why}), true
+	add := func(c ChartToCheck) {
+		if key := record.KeyOf(c.Key); c.Why != "" && !listedAlready[key] {
+			charts, listedAlready[key] = append(charts, c), true
 		}
 	}
-	for _, row := range board {
-		if row.unchecked() && !listedAlready[row.Key] {
-			charts = append(charts, ChartToCheck{Key: row.Key, Name: cmp.Or(row.Name, row.Alias), Place: row.Place, Why: caution})
+	for _, c := range board.mayAlsoBeInCare(lacks) {
+		add(c)
+	}
+	for _, c := range lacks.Charts {
+		if c.InCare {
+			add(ChartToCheck{Key: c.Key, Name: c.Name, Place: c.Place, Why: "lacks " + plural(c.Missing, "record")})
 		}
+	}
+	for _, row := range board.rows {
+		add(ChartToCheck{Key: row.Key, Name: cmp.Or(row.Name, row.Alias), Place: row.Place, Why: board.caution(row)})
 	}
 	slices.SortStableFunc(charts, func(a, b ChartToCheck) int { return cmp.Or(wardRound(a.Place, b.Place), cmp.Compare(a.Key, b.Key)) })
-	for _, unit := range stock {
-		if unit.unchecked() {
-			charts = append(charts, ChartToCheck{Key: unit.Key, Name: "Blood in stock", Why: caution})
+	for _, unit := range stock.rows {
+		if why := stock.caution(unit); why != "" {
+			charts = append(charts, ChartToCheck{Key: unit.Key, Name: "Blood in stock", Why: why})
 		}
+	}
+	for _, key := range stock.inReview.Keys(record.UnitType, nil) { // the stock leaves these out
+		charts = append(charts, ChartToCheck{Key: key, Name: "Blood", Why: awaitsReview})
 	}
 	return charts, nil
 }

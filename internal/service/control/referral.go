@@ -112,16 +112,9 @@ type judgedSite struct {
 // judgeSite raises a claim by the memory that long charts take, and refuses a chain of more than so many records.
 func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, mostRecords int) (*judgedSite, error) {
 	j := &judgedSite{known: map[string]bool{}}
-	awaitsReview := map[string]bool{}
+	var inReview cases.InReview
 	err := backend.Do(ctx, func(s *server.Server) {
-		j.view, j.closed = cases.ViewOf(s), s.Roster().Closed()
-		for _, e := range s.ForReview() {
-			for _, entity := range e.Entities {
-				if record.TypeOf(entity) == record.PatientType {
-					awaitsReview[record.KeyOf(entity.Key)] = true
-				}
-			}
-		}
+		j.view, j.closed, inReview = cases.ViewOf(s), s.Roster().Closed(), cases.InReviewAt(s)
 	})
 	if err != nil {
 		return nil, err
@@ -157,7 +150,7 @@ func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, 
 			return nil, phrase.Error("referral.tooLarge")
 		}
 		if record.TypeOf(entity) == record.PatientType {
-			j.weigh(entity.Key, chart, awaitsReview[record.KeyOf(entity.Key)])
+			j.weigh(entity.Key, chart, inReview.MayHave(entity))
 		}
 		if err = errors.Join(err, j.kin.Err); err == nil {
 			read[entity] = chart.Entries

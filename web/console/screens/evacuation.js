@@ -15,22 +15,27 @@ import { count, moment, zoneNote } from "../words.js";
  * @property {string} [file]
  * @property {string} [problem]
  * @property {boolean} complete
+ * @property {boolean} [may_have_left]
  */
-/** @typedef {{id: string, site: string, made: string, code: string, warning?: string, patients: Evacuee[]}} Pack */
+/** @typedef {{id: string, site: string, made: string, code: string, warning?: string, patients: Evacuee[], left_out?: Evacuee[]}} Pack */
 
 /** @param {Evacuee} patient */
-const fileOf = ({ file, problem, complete }) =>
+const fileOf = ({ file, problem, complete, may_have_left }) =>
   problem
     ? h("span", { class: "problem" }, `Not packed: ${problem}`)
-    : [file, !complete && h("span", { class: "warn" }, " may be incomplete")];
+    : [
+        file,
+        may_have_left && h("span", { class: "warn" }, " discharged, and may be back"),
+        !complete && h("span", { class: "warn" }, " may be incomplete"),
+      ];
 
 /**
  * The code is left off the printed list, since that travels with the file.
  * @param {Pack} pack
  */
-function packed({ id, site, made, code, warning, patients }) {
+function packed({ id, site, made, code, warning, patients, left_out = [] }) {
   const left = patients.filter((patient) => patient.problem).length;
-  const rows = patients.map((patient) => [
+  const rows = [...patients, ...left_out].map((patient) => [
     h("bdi", {}, patient.key),
     h("bdi", {}, patient.name),
     patient.ward,
@@ -58,6 +63,8 @@ function packed({ id, site, made, code, warning, patients }) {
       h("p", {}, `${count(patients.length, "patient")} in care on ${moment(made)}. ${zoneNote()}`),
       warning && h("p", { class: "warn" }, warning),
       left > 0 && h("p", { class: "problem" }, `Not in the pack: ${left}. Send their records on paper.`),
+      left_out.length > 0 &&
+        h("p", { class: "problem" }, `Others who may be in care, and are not in this pack: ${left_out.length}.`),
       table(["Wristband", "Name", "Ward", "Bed", "Allergies", "File"], rows),
     ),
   ];

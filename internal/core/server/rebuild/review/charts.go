@@ -81,6 +81,9 @@ func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 		for _, key := range keys {
 			var seen sighting
 			if plain, ok := key.Decrypt(box); ok && pack.Decode(plain, &seen) == nil {
+				if len(seen.Charts) > mostCharts { // SealCharts has cut the list short
+					seen.Charts = append(seen.Charts, silence.AnyChart)
+				}
 				all = append(all, seen)
 			}
 		}
@@ -88,14 +91,21 @@ func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 	return all
 }
 
-// Silences names the charts that lack an event because it awaits review. It is given the site's time.
-func (q *Queue) Silences(now int64, keys KeyRing) (all []silence.Silence) {
+// Charts gives those that lack an event because it awaits review, each with when the last of those was first held.
+// silence.AnyChart is among them if some are not known. It is given the site's time.
+func (q *Queue) Charts(now int64, keys KeyRing) map[event.Entity]int64 {
 	latest := map[event.Entity]int64{}
 	for _, seen := range q.allSightings(now, keys) {
 		for _, chart := range seen.Charts {
 			latest[chart] = max(latest[chart], seen.First)
 		}
 	}
+	return latest
+}
+
+// Silences names the Charts, unless they are too many.
+func (q *Queue) Silences(now int64, keys KeyRing) (all []silence.Silence) {
+	latest := q.Charts(now, keys)
 	if len(latest) > mostCharts {
 		latest = map[event.Entity]int64{silence.AnyChart: slices.Max(slices.Collect(maps.Values(latest)))}
 	}
