@@ -20,7 +20,7 @@ func TestReadersWhoWaitTogetherShareOneFoldThatHasAllFromBeforeTheyAsked(t *test
 	site := serverWith("P-1")
 	x := NewIndex(site, func() store.FileCache { return memstore.NewFileCache() }, slog.New(slog.DiscardHandler))
 	records := func() (n int64) {
-		must(0, x.all.read(t.Context(), patience{}, listOf(boardPrefix, func(*Row, time.Time) bool { return true }, func(list List) error {
+		must(0, x.all.read(t.Context(), patience{}, listOf(boardPrefix, func(*Row, *moment) bool { return true }, func(list List) error {
 			return list.Each(func(row *Row) error { n = gjson.GetBytes(row.JSON, "records").Int(); return nil })
 		})))
 		return n
