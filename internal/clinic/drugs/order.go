@@ -44,7 +44,8 @@ type Prescription struct {
 	MaxDaily   string   `json:"max_daily,omitempty"`   // the most that may be given in any 24 hours
 	Indication string   `json:"indication,omitempty"`
 	Rate       string   `json:"rate,omitempty"`
-	Time       int64    `json:"time"` // when it was ordered
+	Remarks    string   `json:"remarks,omitempty"` // what else a FHIR order tells whoever gives it, such as "hold if SBP < 100"
+	Time       int64    `json:"time"`              // when it was ordered
 	StartsAt   int64    `json:"starts_at"`
 	EndsAt     int64    `json:"ends_at,omitempty"` // no dose is due from then on
 	// UnreadEvery is the timing of an order of UnknownShape, as it was written.
@@ -84,16 +85,19 @@ type Order struct {
 	RunningSince int64     `json:"running_since,omitempty"` // when an infusion took its present rate; a lapsed one was running as its stay ended
 	RunningRate  string    `json:"running_rate,omitempty"`
 
-	drugKey    string
-	course     string
-	wantedFrom int64 // see WantedFrom
-	ownDoubt   bool  // it is in doubt for a reason that not every order shares
-	stoppedAt  int64
-	lapsedBy   event.ID // the discharge that ended its stay
-	ownDose    int64    // when the last dose under this order was given
-	inherited  int64    // the lastCare of the order that it replaced, if any
-	lead       int64    // how far the last of its records is dated after its stamp
-	unstamped  int64    // that record's date, if it has no stamp
+	drugKey     string
+	course      string
+	wantedFrom  int64 // see WantedFrom
+	ownDoubt    bool  // it is in doubt for a reason that not every order shares
+	stoppedAt   int64
+	lapsedBy    event.ID // the discharge that ended its stay
+	ownDose     int64    // when the last dose under this order was given
+	made        int64    // when a phone could first show it
+	lastWritten int64    // when its last record was
+	madeAway    bool     // it, or the order that it replaced, was written with no server
+	inherited   int64    // the lastCare of the order that it replaced, if any
+	lead        int64    // how far the last of its records is dated after its stamp
+	unstamped   int64    // that record's date, if it has no stamp
 
 	// These say how far the order can be trusted while older doses are missing.
 	earliest    int64 // the first of its record's times: of care, of writing and of stamping
@@ -131,14 +135,15 @@ func ReadOrder(r *record.Record) Prescription {
 	p := Prescription{
 		ID: r.ID, Drug: DrugOf(r), Dose: AmountOf(r), Route: RouteOf(r), Rate: RateOf(r),
 		Time: At(r), StartsAt: At(r),
-		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"),
+		Shape: r.Field("shape"), MaxDaily: r.Quantity("max_daily"), Indication: r.Field("indication"), Remarks: r.Field(fhir.Remarks),
 		Stopped: slices.Contains([]string{"stopped", "completed", "cancelled", "entered-in-error"}, status) || r.Field("doNotPerform") == "true",
 		OnHold:  status == "on-hold" || status == "draft" || status == "unknown" || IntentOf(r) != "",
 	}
 	p.EveryH = p.readHours("every_h", r.Get("every_h"))
 	p.MinEveryH = p.readHours("min_every_h", r.Get("min_every_h"))
 	p.readPeriod(r.Get("start"), r.Get("end"), r.Zone)
-	if unread := r.Field(fhir.Unread); unread != "" {
+	_, other := withCodedDrug(r)
+	if unread := words.Joined("; ", r.Field(fhir.Unread), words.Labelled("coded as", other)); unread != "" {
 		p.UnreadEvery = words.Joined("; ", p.UnreadEvery, unread)
 		p.unreadFields = words.Joined(", ", p.unreadFields, "timing "+unread)
 	}
@@ -213,7 +218,7 @@ func saysAsNeeded(text string) bool {
 
 // Summary puts the prescription in words, without its dates.
 func (p Prescription) Summary() phrase.Phrase {
-	return phrase.Join(" ", p.inWords(), phrase.When(p.Shape == Once, phrase.Say("order.once")))
+	return phrase.Join(" ", p.inWords(), phrase.When(p.Shape == Once, phrase.Say("order.once")), phrase.Bracketed(p.Remarks))
 }
 
 // inWords gives words such as "morphine 5 mg IV as needed for pain, at least 4 h apart, at most 30 mg in 24 h".

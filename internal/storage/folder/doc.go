@@ -1,7 +1,7 @@
 // Package folder knows what is in the data folder of a server or a phone.
 //
 //	server:  identity  store/  shelf/  summaries/  new (until the site's first term)  control (while it runs)
-//	phone:   phone/  port
+//	phone:   phone/  port  charts/ (if the app has run)
 //
 // Its invariants:
 //  1. Every record is encrypted before it is written, under a key that is durable or can be derived again.
@@ -36,6 +36,8 @@
 //   - `kit-checked`, `control`: The kit's last check, and how commands reach the running server. If it is lost: Made again.
 //   - `phone/`: A phone's key, roster, runs, shares and unsent writes; and the key that encrypts them, in `key-a` and `key-b`.
 //     If it is lost: The phone counts as lost.
+//   - `charts/`: The app's chart cache, under a key of its own. It is erased with `phone/`, and whenever that is found empty.
+//     If it is lost: Made again.
 //
 // Records, caches and scratch files are encrypted. Files are readable by their owner alone.
 //
@@ -67,8 +69,8 @@
 //   - `pp` (phone): when it last cleared its files of deleted records.
 //   - `sk`, `sd` (server): a checkpoint that a rebuild was judged by, and that phones no longer keep; the counts and the
 //     snapshot that say whose the lost entries are.
-//   - `sy`, `sv` (server): a share that waits for others to decode with; `[phone, share]` of void positions, left at a
-//     closing.
+//   - `sy`, `sv` (server): a share that waits for others to decode with; `[phone, share]` of void positions, left by a
+//     phone that has retired.
 //   - `si`, `sg`, `sm`, `sh`, `sw` (server): an invitation; how many enrolments, revocations and renewals its name had had;
 //     its term and time; an event held for review; the id at a void position.
 //   - `sf`, `sb`, `sr` (server): the mark of the founding disk; the boots last heard on a line; those of a retired phone's
