@@ -96,3 +96,34 @@ It also allows the fresh stamp for a while on a way that has a night's phone, si
 - Under the race detector, one wait of `TestAServerIsReplacedAfterThousandsOfRestarts` has about 12 s of processor time in a row. It took 37 s of its 60 on crowded cores. The picture's longest took 15 s.
 - A leader that alone stands still for 3 s is rightly replaced, and a drill skips on after 20 s with no progress.
 - The fleet's test still plays its timetable by the real clock. It passed all four of its disturbed runs.
+
+## Servers that stand still
+
+Most of the remaining failures had one trigger: a server that stands still for 2 s opens a new term. The API's tests had been told to ignore that, which hid [faults of the product](a-pause-forgets-nothing.md). They no longer are.
+
+We disturbed the tests in two ways. **Paused** stops every process for 2 to 3 s, after 3 s on average. That seldom meets a test that lasts a tenth of a second.
+So **forced** is a build, which was not kept, whose servers find at random that they have paused: every 0.3 to 2 s, or every 4 to 6 s beside a spare. It costs no time, and found three times as much in the API.
+
+| Tests | Disturbed | Failed before any change | With the product's first fixes | At the end |
+| --- | --- | --- | --- | --- |
+| The API | Paused | 2 of 172 | 3 of 172 | 0 of 178, paused twice as often |
+| The API | Forced | not run | 6 of 172 | 0 of 173 |
+| `e2e` | Paused | not run | 2 of 191 | 0 of 191 |
+| `e2e` | Forced | not run | not run | 0 of 191 |
+| The check's doors | Paused | 1 of 4 | 1 of 1 | 0 of 4 |
+| `serverhost` | Paused | not run | not run | none, in one run |
+
+Each cell is one run of a package, or so many of one test, at a load of 50 to 290 on 32 cores. None had the race detector.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Fifteen or so in the API that lose a page | They erased the first four positions of every term. | They end a page, and lose it by position. With several terms they first give the phones a checkpoint, since a term's last page is otherwise known by nothing. That was also why one had gone from `gaps` to `whole`. |
+| `TestAFirstBoardHasTheChartsInUseAndSaysWhatIsUnread` | A closed page does not say which of its charts changed last. | That write has a page of its own. |
+| The same, by reading | The product. A new term forgot the list of current charts until the next was made. | It keeps it. |
+| `TestAHugeChartHasWhatASnapshotLendsIt` | It counted a dose that survived only while its page was open. | The page is always closed. |
+| `TestARehearsalRestsOnThePhonesAloneAndChangesNothing` | It demanded the same term. | A new one passes only if the server has logged a pause. |
+| The doors, and `TestEveryKindOfServerIsLockedAgainstARevokedPhoneAndNoOther` | The product: [a standby's own pause](bugs/N3101-standby-takes-over-after-its-own-pause.md). | |
+| `TestHeldRecordsCanBeAcceptedInBatchesAsTheyAreListed` | The product: [503 for the request that met a pause](bugs/S28-pause-unhears-phones.md). | It also demands that the read after each confirmed acceptance shows it. It passed 150 forced runs, and 42 paused. |
+
+**Left.** A leader that alone stands still for 3 s is still rightly replaced, and tests with a spare do not expect that.
+The two tests that lose a page twice can sign no checkpoint before the second loss, so a pause at the wrong moment could still fail them. None of their forced runs did.

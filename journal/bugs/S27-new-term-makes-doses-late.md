@@ -13,4 +13,4 @@ Two simpler rules were rejected. "The same server's key" is also true of a resto
 **Test.** `TestARecordIsLateInANewTermOnlyIfItsServerLackedIt`, `TestOpeningsClaimWhatWasHeldAndNoMore`.
 
 **Cost.** About 30 bytes in each opening, and at most 64 spans. Terms of earlier releases say nothing, so their alerts stay.
-So do those of a blank server's first term, which began with nothing: a dose by an author without the chart raises them even once the rebuild has ended.
+A blank server's first term began with nothing, which leaves [N3100](N3100-late-after-a-rebuild.md).

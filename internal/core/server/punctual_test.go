@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -63,4 +65,15 @@ func TestARecordIsLateInANewTermOnlyIfItsServerLackedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack(t *testing.T) {
+	late := lateAlerts(t, func(s *site) {
+		s.replace()
+		s.restartDated()
+		s.connect(s.phones...)
+		s.run(5 * time.Second)
+		s.expect(server.Whole, 2)
+	})
+	knownbug.Expect(t, "N3100", late == 0, "%d records are late, which the server had when the dose came", late)
 }
