@@ -120,7 +120,7 @@ Each cell is one run of a package, or so many of one test, at a load of 50 to 29
 | Fifteen or so in the API that lose a page | They erased the first four positions of every term. | They end a page, and lose it by position. With several terms they first give the phones a checkpoint, since a term's last page is otherwise known by nothing. That was also why one had gone from `gaps` to `whole`. |
 | `TestAFirstBoardHasTheChartsInUseAndSaysWhatIsUnread` | A closed page does not say which of its charts changed last. | That write has a page of its own. |
 | The same, by reading | The product. A new term forgot the list of current charts until the next was made. | It keeps it. |
-| `TestAHugeChartHasWhatASnapshotLendsIt` | It counted a dose that survived only while its page was open. | The page is always closed. |
+| `TestAHugeChartHasWhatASnapshotLendsIt`, `TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo` | They counted what a snapshot lends, which depends on when the last page closed. | They name the records that must be there, and count them too if there was one term. Closing the page or the term on purpose was tried first, and failed 3 paused runs of 31. |
 | `TestARehearsalRestsOnThePhonesAloneAndChangesNothing` | It demanded the same term. | A new one passes only if the server has logged a pause. |
 | The doors, and `TestEveryKindOfServerIsLockedAgainstARevokedPhoneAndNoOther` | The product: [a standby's own pause](bugs/N3101-standby-takes-over-after-its-own-pause.md). | |
 | `TestHeldRecordsCanBeAcceptedInBatchesAsTheyAreListed` | The product: [503 for the request that met a pause](bugs/S28-pause-unhears-phones.md). | It also demands that the read after each confirmed acceptance shows it. It passed 150 forced runs, and 42 paused. |

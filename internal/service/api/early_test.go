@@ -52,12 +52,16 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.syncAll()
 	s.phones[0].Close() // its outbox has everything
 	s.write(1, line("in", "note", `{"text":"awake"}`), line("in", "drug_order", `{"drug":"morphine"}`))
+	lent, count := "early.from_snapshot", "5"
+	if !s.inOneTerm() { // the last old note may then be held, and not lent
+		lent, count = `timeline.#(kind!="note")#.kind`, `["register","allergy","drug_order","drug_dose","drug_order"`
+	}
 	s.stop()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
 	s.await("/api/v1/charts/patient/in", fields{
-		"partial": "true", "standing.state": "gaps", "early.from_snapshot": "5", "patient.allergies": "penicillin", "timeline": "awake",
+		"partial": "true", "standing.state": "gaps", lent: count, "patient.allergies": "penicillin", "timeline": "awake",
 		"patient.orders.0.doses_unknown": "true", "patient.orders.1.doses_unknown": "true", "lacks": "Earlier doses",
 	})
 	s.await("/api/v1/board?partial", fields{"patients.0.name": "Amal", "patients.0.allergies": "penicillin", "patients.0.standing.state": "gaps"})
@@ -65,5 +69,5 @@ func TestAChartInUseIsGivenWithoutItsOldRecordsAndSaysSo(t *testing.T) {
 	s.expect(request{path: "/api/v1/charts/patient/out"}, http.StatusServiceUnavailable, nil)
 
 	s.write(1, line("in", "discharge", `{"outcome":"died"}`))
-	s.await("/api/v1/charts/patient/in", fields{"partial": "true", "early.from_snapshot": "5", "timeline": "died"})
+	s.await("/api/v1/charts/patient/in", fields{"partial": "true", lent: count, "timeline": "died"})
 }

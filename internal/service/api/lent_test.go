@@ -20,18 +20,20 @@ func TestAHugeChartHasWhatASnapshotLendsIt(t *testing.T) {
 	s.write(0, line("in", "register", `{"name":"Amal"}`), line("in", "allergy", `{"substance":"penicillin"}`))
 	s.write(0, slices.Repeat([]string{line("other", "note", `{"text":"resting"}`)}, 160)...)
 	s.write(0, line("in", "drug_dose", `{"drug":"morphine"}`)) // so that the chart is in use
-	s.endPage()                                                // as a pause would, so that the dose is never in the tail
 	time.Sleep(3 * time.Second)                                // so that the phones keep only the index of all that, and a snapshot
 	s.syncAll()
 	s.phones[0].Close() // its outbox has everything
 	for range 20 {
 		s.write(1, line("in", "note", photo(100_000)))
 	}
+	want := fields{"timeline.0.body.name": "Amal", "timeline.1.body.substance": "penicillin", "timeline.#(body.photo)#|#": "20"}
+	if s.inOneTerm() {
+		want["records"], want["early.from_snapshot"], want["timeline.22.body"] = "23", "2", "photo"
+	}
 	s.stop()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
 
-	want := fields{"records": "22", "early.from_snapshot": "2", "timeline.1.body.substance": "penicillin", "timeline.21.body": "photo"}
 	s.await(v1+"charts/patient/in", want)
 	s.expectSameWhenHugeAs(want, "in")
 }

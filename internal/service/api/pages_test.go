@@ -54,3 +54,10 @@ func (s *site) proveEarlierTerms() {
 		s.syncAll()
 	}
 }
+
+// inOneTerm reports whether the server is still in the term of its first entry. A pause closes the open page, and so
+// changes which of the newest records are in the tail, and which in a snapshot.
+func (s *site) inOneTerm() (one bool) {
+	check(s.host.Do(s.t.Context(), func(core *server.Server) { one = core.Snapshot().Extent()[0].Term == core.Term() }))
+	return one
+}
