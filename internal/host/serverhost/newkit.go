@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/core/server/reading/report"
@@ -61,7 +60,7 @@ func (h *Host) AuthorityPEM(ctx context.Context) []byte {
 	return h.folder.Public.AuthorityAfter(changes)
 }
 
-// kitWarnings says what an earlier kit can still do.
+// kitWarnings says what an earlier kit can still do. It names no phone, since warnings go to headquarters.
 func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 	switch {
 	case status == nil:
@@ -81,8 +80,8 @@ func (h *Host) kitWarnings(status *report.KitStatus) (warnings []string) {
 			"can deceive a browser. Change the kit once more, and then replace the certificate in each browser.")
 	}
 	if len(status.Leaked) > 0 {
-		warnings = append(warnings, "These phones were given the new kit's keys before their revocation was heard of, so change the kit again: "+
-			strings.Join(status.Leaked, ", ")+".")
+		warnings = append(warnings, fmt.Sprintf("Phones that were given the new kit's keys before their revocation was heard of: %d. Change the kit again.",
+			len(status.Leaked)))
 	}
 	if status.Twice {
 		warnings = append(warnings, fmt.Sprintf("Two kits were made with the code %s, and only kit number %d can replace this server. "+

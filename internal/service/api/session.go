@@ -36,10 +36,18 @@ func (a *api) require(role token.Role, exempt exemptions, next reply.Handler) re
 		r = r.WithContext(serverhost.WithCaller(r.Context(), who.Name))
 		err = a.untilRevoked(w, r, next)
 		if role == token.Operator && r.Method != http.MethodGet {
-			a.log.Info("operator's request", "path", r.URL.Path, "token", who.Name, "error", err)
+			// A refusal's words may quote a PIN or a name, and the log is not encrypted.
+			a.log.Info("operator's request", "path", r.URL.Path, "token", who.Name, "outcome", outcomeOf(err))
 		}
 		return err
 	}
+}
+
+func outcomeOf(err error) string {
+	if err == nil {
+		return "done"
+	}
+	return http.StatusText(reply.RefusalOf(err).Status)
 }
 
 func (a *api) authorise(w http.ResponseWriter, r *http.Request, secret string, role token.Role) (token.Token, error) {

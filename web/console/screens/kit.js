@@ -183,6 +183,7 @@ function present({ kit }) {
     h("p", {}, `This server was made with kit number ${kit.changes + 1}, whose code is ${kit.code}.`),
     !kit.in_force && h("p", { class: "problem" }, "That change is not finished, so the old kit still makes a server."),
     kit.in_force && kit.lagging.length > 0 && h("p", { class: "warn" }, lagging),
+    kit.leaked && h("p", { class: "problem" }, `These revoked phones were given its keys: ${some(kit.leaked)}.`),
     kit.in_force && kit.lagging.length === 0 && h("p", { class: "good" }, "Every phone refuses the older kits."),
   );
 }

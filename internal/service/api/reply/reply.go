@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -35,6 +36,14 @@ func Errorf(status int, format string, args ...any) error {
 	return With(status, fmt.Errorf(format, args...))
 }
 
+// RefusalOf finds how an error is answered. One that has no status is the server's own fault.
+func RefusalOf(err error) *Error {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal
+	}
+	return &Error{Status: http.StatusInternalServerError, Err: err}
+}
+
 // A Handler answers a request, or returns the error to answer it with.
 type Handler func(http.ResponseWriter, *http.Request) error
 
@@ -45,10 +54,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		return
 	}
-	refusal, ok := errors.AsType[*Error](err)
-	if !ok {
-		refusal = &Error{Status: http.StatusInternalServerError}
-	}
+	refusal := RefusalOf(err)
 	if refusal.Status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "2")
 	}
@@ -80,7 +86,15 @@ func Body(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "the request is too large; the limit is %d bytes", limit)
 	}
-	return body, With(http.StatusBadRequest, err)
+	return body, OfBody(http.StatusBadRequest, err)
+}
+
+// OfBody is With for an error in reading a request's body. A body that stalled may be sound, so its sender is told to try again.
+func OfBody(status int, err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return Errorf(http.StatusServiceUnavailable, "the request did not all arrive in time; send it again")
+	}
+	return With(status, err)
 }
 
 // maxRequest is the limit on every request but a write.

@@ -8,9 +8,10 @@ type KitStatus struct {
 	InForce bool `json:"in_force"`
 	// Lagging is the phones that this server has not heard to follow the kit. They may still trust an earlier one.
 	Lagging []string `json:"lagging"`
+	// Leaked is the phones that were given its keys before their earlier revocation was heard of.
+	Leaked []string `json:"leaked,omitempty"`
 
 	// The rest are shown as warnings.
-	Leaked []string `json:"-"` // the phones that were given its keys before their earlier revocation was heard of
-	Ended  bool     `json:"-"` // its voucher was revoked before the change was finished
-	Twice  bool     `json:"-"` // 0.7.0 made an earlier kit with the same code, which can replace no server
+	Ended bool `json:"-"` // its voucher was revoked before the change was finished
+	Twice bool `json:"-"` // 0.7.0 made an earlier kit with the same code, which can replace no server
 }
