@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"strconv"
 	"strings"
 	"time"
 
@@ -63,7 +62,7 @@ func printAccesses(cmd *cobra.Command, answer audit.Answer) error {
 		if e.ToTheMinute {
 			layout = "2006-01-02T15:04Z07:00"
 		}
-		t.row("%s\t%s\t%s\t%s\t%s\t%s", e.Time.Format(layout), escaped(who), e.Phone, escaped(string(e.Action)), escaped(e.Chart.Key), escaped(e.Detail))
+		t.row("%s\t%s\t%s\t%s\t%s\t%s", e.Time.Format(layout), who, e.Phone, e.Action, e.Chart.Key, e.Detail)
 	}
 	err := t.Flush()
 	if answer.More {
@@ -82,10 +81,4 @@ func printAccesses(cmd *cobra.Command, answer audit.Answer) error {
 		tell(cmd, "Phones that are not connected, and may have more: %d.", len(answer.Away))
 	}
 	return err
-}
-
-// escaped keeps what somebody typed from adding lines to a table, or giving commands to the terminal.
-func escaped(text string) string {
-	quoted := strconv.QuoteToGraphic(text)
-	return quoted[1 : len(quoted)-1]
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"lifeboat/internal/service/control"
@@ -18,7 +16,7 @@ func confirmAct(cmd *cobra.Command, c *control.Client, err error, format string,
 	}
 	pending, err := c.AwaitSafe(cmd.Context())
 	if err != nil || len(pending) > 0 {
-		return confirm(cmd, nil, "%s\n%s", fmt.Sprintf(format, args...), pendingNotice)
+		return confirm(cmd, nil, "%s\n%s", sprint(format, args...), pendingNotice)
 	}
 	return confirm(cmd, nil, format, args...)
 }

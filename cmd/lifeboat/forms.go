@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +30,7 @@ func newFormsCommand() *cobra.Command {
 			}
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				forms, err := c.Forms(ctx)
-				return confirm(cmd, err, "%s", questionnaire.Bundle(forms))
+				return confirm(cmd, err, "%s", verbatim(questionnaire.Bundle(forms)))
 			})
 		},
 	}
@@ -70,6 +69,6 @@ func changeForms(cmd *cobra.Command, dir string, act func(context.Context, *cont
 		if len(lines) == 0 {
 			lines = []string{"The site's forms were like that already."}
 		}
-		return confirmAct(cmd, c, err, "%s", strings.Join(lines, "\n"))
+		return confirmAct(cmd, c, err, "%s", joined(lines, "\n"))
 	})
 }

@@ -84,12 +84,12 @@ func unfinished(result patientlist.Result) error {
 	var todo []string
 	for _, p := range result.Patients {
 		if p.State == patientlist.Refused && len(todo) < mostNamed {
-			todo = append(todo, fmt.Sprintf("line %d: %s", p.Line, p.Problem))
+			todo = append(todo, fmt.Sprintf("line %d: %s", p.Line, escaped(p.Problem)))
 		}
 	}
 	for _, q := range result.Questions {
 		if q.Answer == "" {
-			todo = append(todo, fmt.Sprintf("%s\n    Add --answer %s=CHOICE, with one of: %s", q.Text, q.ID, strings.Join(q.Choices, ", ")))
+			todo = append(todo, fmt.Sprintf("%s\n    Add --answer %s=CHOICE, with one of: %s", escaped(q.Text), escaped(q.ID), joined(q.Choices, ", ")))
 		}
 	}
 	if result.AmbiguousDates {

@@ -54,7 +54,7 @@ func newInviteCommand() *cobra.Command {
 func listSlips(cmd *cobra.Command, c *control.Client) error {
 	slips, err := c.Slips(cmd.Context())
 	for _, slip := range slips {
-		fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", slip.Name, slip.Ward)
+		fmt.Fprintln(cmd.OutOrStdout(), sprint("%s\t%s", slip.Name, slip.Ward))
 	}
 	return err
 }
@@ -66,7 +66,7 @@ func showQR(cmd *cobra.Command, link string) error {
 	}
 	code, err := qrcode.New(link, qrcode.Low)
 	if err == nil {
-		tell(cmd, "%s", code.ToSmallString(false))
+		tell(cmd, "%s", verbatim(code.ToSmallString(false)))
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func newLanguageCommand() *cobra.Command {
 			if len(args) == 1 {
 				return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 					file, err := c.Language(ctx, tag)
-					return confirm(cmd, err, "%s", bytes.TrimSpace(file))
+					return confirm(cmd, err, "%s", verbatim(bytes.TrimSpace(file)))
 				})
 			}
 			source, err := os.Open(args[1])

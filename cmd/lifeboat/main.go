@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,7 @@ func main() {
 	// The first signal asks for a clean stop. A second one is left to end the process.
 	context.AfterFunc(ctx, stop)
 	if err := boot.Run(ctx, func(ctx context.Context) error { return execute(ctx, newRootCommand()) }); err != nil {
-		fmt.Fprintln(os.Stderr, "lifeboat:", err)
+		fmt.Fprintln(os.Stderr, "lifeboat:", joined(strings.Split(err.Error(), "\n"), "\n"))
 		os.Exit(1)
 	}
 }

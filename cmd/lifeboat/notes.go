@@ -27,7 +27,7 @@ func newOpenNoteCommand() *cobra.Command {
 			}
 			return change(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				note, err := c.OpenNote(ctx, request)
-				return confirm(cmd, err, "%s", note.Body)
+				return confirm(cmd, err, "%s", verbatim(note.Body))
 			})
 		},
 	}

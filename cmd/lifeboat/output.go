@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
 	"text/tabwriter"
@@ -46,7 +45,7 @@ func newOutlet(w io.Writer) *outlet.Outlet {
 
 // tell writes a line for the operator, apart from the command's result.
 func tell(cmd *cobra.Command, format string, args ...any) {
-	fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...)
+	_ = printLine(cmd.ErrOrStderr(), format, args...) // there is nowhere else to say it
 }
 
 func printJSON(w io.Writer, value any) error {
@@ -58,7 +57,7 @@ func printJSON(w io.Writer, value any) error {
 // confirm prints what was done, unless it failed.
 func confirm(cmd *cobra.Command, err error, format string, args ...any) error {
 	if err == nil {
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+		err = printLine(cmd.OutOrStdout(), format, args...)
 	}
 	return err
 }
@@ -68,4 +67,4 @@ type table struct{ *tabwriter.Writer }
 
 func newTable(w io.Writer) table { return table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
 
-func (t table) row(format string, args ...any) { fmt.Fprintf(t, format+"\n", args...) }
+func (t table) row(format string, args ...any) { _ = printLine(t, format, args...) } // Flush has the error

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +45,7 @@ func newReceiveCommand() *cobra.Command {
 				if err == nil && asJSON {
 					return printJSON(cmd.OutOrStdout(), received)
 				}
-				return confirm(cmd, err, "%s", strings.Join(received.Summary, "\n"))
+				return confirm(cmd, err, "%s", joined(received.Summary, "\n"))
 			})
 		},
 	}

@@ -53,7 +53,7 @@ func printRehearsal(cmd *cobra.Command, result serverhost.Rehearsal, asJSON bool
 	if asJSON {
 		err = printJSON(cmd.OutOrStdout(), result)
 	} else {
-		err = confirm(cmd, nil, "%s", strings.Join(result.Summary, "\n"))
+		err = confirm(cmd, nil, "%s", joined(result.Summary, "\n"))
 	}
 	if err == nil && !result.Matches {
 		return errors.New("the rehearsal did not pass")

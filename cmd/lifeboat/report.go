@@ -99,18 +99,18 @@ func printDailyReport(w io.Writer, report cases.Report) error {
 	t := newTable(w)
 	t.row("Daily report of %s for %s (%s)", report.Site, report.Day, report.Zone)
 	t.row("Standing: %s\n", control.DescribeReport(report))
-	t.row("\t\t%s\tTotal", strings.Join(report.AgeBands, "\t"))
+	t.row("\t\t%s\tTotal", joined(report.AgeBands, "\t"))
 	group := ""
 	for _, row := range slices.Concat(report.Rows, report.Uncounted) {
 		if row.Group != group {
 			group = row.Group
-			t.row("\t%s%s", strings.ToUpper(group), strings.Repeat("\t", len(row.Counts)+1))
+			t.row("\t%s%s", strings.ToUpper(group), verbatim(strings.Repeat("\t", len(row.Counts)+1)))
 		}
 		counts := ""
 		for _, n := range row.Counts {
 			counts += fmt.Sprint(n, "\t")
 		}
-		t.row("%s\t%s\t%s%d", row.Code, row.Label, counts, row.Total)
+		t.row("%s\t%s\t%s%d", row.Code, row.Label, verbatim(counts), row.Total)
 	}
 	for _, row := range report.Uncounted {
 		t.row("\n%s:", row.Label)

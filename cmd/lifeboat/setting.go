@@ -144,6 +144,6 @@ func newAbsentAfterCommand() *cobra.Command {
 func showSetting(cmd *cobra.Command, dir, name, otherwise string) error {
 	return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 		value, err := c.Setting(ctx, name)
-		return confirm(cmd, err, "%s", strings.TrimSpace(cmp.Or(value, otherwise)))
+		return confirm(cmd, err, "%s", verbatim(strings.TrimSpace(cmp.Or(value, otherwise))))
 	})
 }

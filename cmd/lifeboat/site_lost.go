@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"time"
@@ -234,7 +233,7 @@ func (g *lossGuide) choose(ctx context.Context) error {
 			given = control.LossStep{GoOn: given.GoOn}
 			continue
 		}
-		tell(g.cmd, "\n%s", strings.Join(preview.Consequences, "\n"))
+		tell(g.cmd, "\n%s", joined(preview.Consequences, "\n"))
 		break
 	}
 	if !g.yes {
@@ -311,14 +310,14 @@ func namesIn(answer string, calling []string) []string {
 
 func (g *lossGuide) finish(ctx context.Context) error {
 	step := control.LossStep{Step: control.LossFinish, GoOn: g.choice.GoOn}
-	for began, said := time.Now(), ""; ; {
+	for began, said := time.Now(), verbatim(""); ; {
 		state, err := g.client.TakeLossStep(ctx, g.kit, step)
 		if err != nil || state.Stage == folder.Recovered {
 			return err
 		}
-		news, offered := state.Waiting, len(state.Absent) > 0 && time.Since(began) > offerGoOnAfter
+		news, offered := sprint("%s", state.Waiting), len(state.Absent) > 0 && time.Since(began) > offerGoOnAfter
 		if offered {
-			news += fmt.Sprintf(" They are: %s.\nType go to go on without them, or run this again with --go-on.", strings.Join(state.Absent, ", "))
+			news += sprint(" They are: %s.\nType go to go on without them, or run this again with --go-on.", strings.Join(state.Absent, ", "))
 		}
 		if news != said {
 			tell(g.cmd, "%s", news)
@@ -342,9 +341,9 @@ func (g *lossGuide) report(ctx context.Context) error {
 		return err
 	}
 	t := newTable(g.cmd.OutOrStdout())
-	t.row("%s was lost at %s.\n%s", report.Site, report.Seized.Format("2006-01-02 15:04 MST"), strings.Join(report.Done, "\n"))
-	t.row("\nWhat is lost\n  %s", strings.Join(report.Lost, "\n  "))
-	t.row("\nWhat to do next\n  %s", strings.Join(report.Next, "\n  "))
+	t.row("%s was lost at %s.\n%s", report.Site, report.Seized.Format("2006-01-02 15:04 MST"), joined(report.Done, "\n"))
+	t.row("\nWhat is lost\n  %s", joined(report.Lost, "\n  "))
+	t.row("\nWhat to do next\n  %s", joined(report.Next, "\n  "))
 	t.row("\nCharts to check: %d", len(report.Charts))
 	for _, c := range report.Charts { // what phones wrote is quoted, so that it cannot pass for the terminal's own controls
 		t.row("  %q\t%q\tward %q\tbed %q\t%s", c.Key, c.Name, c.Ward, c.Bed, c.Why)

@@ -96,7 +96,11 @@ func (r statusReport) print(w io.Writer) error {
 		t.row("warning\t%s", warning)
 	}
 	if r.Role.KeyOnDisk {
-		t.row("disk key\t%s", serverhost.KeyOnDiskAdvice)
+		advice := serverhost.KeyOnDiskAdvice
+		if r.Closed {
+			advice = "A thief could read this server, because its key is on its disk: a closed mission has no phones to hold it."
+		}
+		t.row("disk key\t%s", advice)
 	}
 	if usb := r.Role.USB; usb != nil {
 		t.row("USB copy\t%s", strings.TrimSuffix(fmt.Sprintf("%s, %d entries in %s (%s)", usb.State, usb.Entries, usb.Dir, usb.Error), " ()"))
@@ -232,6 +236,9 @@ func printKit(t table, kit *report.KitStatus) {
 	t.row("kit\tnumber %d, code %s", kit.Changes+1, kit.Code)
 	if kit.InForce && len(kit.Lagging) > 0 {
 		t.row("\tThese phones may still trust an older one: %s.", strings.Join(kit.Lagging, ", "))
+	}
+	if len(kit.Leaked) > 0 {
+		t.row("\tThese revoked phones were given its keys: %s.", strings.Join(kit.Leaked, ", "))
 	}
 }
 

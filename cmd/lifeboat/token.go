@@ -138,7 +138,7 @@ func knownTokens(cmd *cobra.Command, dir string) (control.Tokens, error) {
 func listTokens(cmd *cobra.Command, dir string) error {
 	known, err := knownTokens(cmd, dir)
 	for _, t := range known.Live {
-		fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", t.Name, t.Role)
+		fmt.Fprintln(cmd.OutOrStdout(), sprint("%s\t%s", t.Name, t.Role))
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func printMatch(cmd *cobra.Command, match *verify.Match) {
 		return
 	}
 	for _, fault := range match.Faults {
-		fmt.Fprintln(cmd.OutOrStdout(), "differs:", fault)
+		fmt.Fprintln(cmd.OutOrStdout(), "differs:", escaped(fault))
 	}
 	if match.Matches {
 		fmt.Fprintf(cmd.OutOrStdout(), "it matches checkpoint %s: all %d events are as they were signed for, and %d entries came later\n", match.Code, match.Events, match.Later)
@@ -121,7 +121,7 @@ func mismatch(path string, match *verify.Match) error {
 
 func printReport(cmd *cobra.Command, report verify.Report) {
 	for _, line := range report.Damage {
-		fmt.Fprintln(cmd.OutOrStdout(), "damaged:", line)
+		fmt.Fprintln(cmd.OutOrStdout(), "damaged:", escaped(line))
 	}
 	if report.Locked {
 		fmt.Fprintln(cmd.OutOrStdout(), "only the records' checksums were checked: the folder is encrypted, so its seals need --kit FILE or a running server")

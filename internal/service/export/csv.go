@@ -9,9 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"unicode"
 	"unicode/utf16"
-	"unicode/utf8"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
@@ -50,10 +48,10 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 		by, file := r.Field("by"), fileOf(e)
 		label := standing.label() + charts.doubtOf(e).ofRow()
 		return appendRow(b,
-			e.Position.String(), e.ID.String(), instant(e.Time), inert(src.Author(e.ID)),
-			inert(e.Entities[0].Type), identifier(e.Entities[0].Key), inert(strings.Join(also, " ")), inert(e.Kind),
-			inert(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
-			instant(drugs.At(r)), inert(by), inert(cmp.Or(r.Field("recorder"), by)),
+			e.Position.String(), e.ID.String(), instant(e.Time), identifier(src.Author(e.ID)),
+			identifier(e.Entities[0].Type), identifier(e.Entities[0].Key), identifier(strings.Join(also, " ")), identifier(e.Kind),
+			identifier(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
+			instant(drugs.At(r)), identifier(by), identifier(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 			file.name, "",
 		)
@@ -104,13 +102,4 @@ func appendRow(b []byte, cells ...string) []byte {
 	buffer.Reset(text)
 	_ = csv.NewWriter(buffer).WriteAll([][]string{cells}) // writing to memory cannot fail
 	return text.Bytes()
-}
-
-// inert puts an apostrophe before text that a spreadsheet would run as a formula.
-func inert(cell string) string {
-	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }))
-	if strings.ContainsRune("=+-@＝＋－＠", first) {
-		return "'" + cell
-	}
-	return cell
 }

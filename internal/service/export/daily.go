@@ -18,7 +18,7 @@ func WriteDailyReport(w io.Writer, site string, report daily.Report, standing st
 		for _, n := range row.Counts {
 			cells = append(cells, strconv.Itoa(n))
 		}
-		text = appendRow(text, append(cells, strconv.Itoa(row.Total), inert(standing))...)
+		text = appendRow(text, append(cells, strconv.Itoa(row.Total), identifier(standing))...)
 	}
 	_, err := w.Write(text)
 	return err

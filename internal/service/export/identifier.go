@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 var (
@@ -14,13 +15,18 @@ var (
 		`[\d\s./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[\d\s.,/-]*)\s*$`)
 )
 
-// identifier puts an apostrophe before a key that a spreadsheet would change, so that 00417 and 417 stay two patients.
-// One that starts with an apostrophe gets another, so that taking one off always gives the key.
+// identifier puts an apostrophe before text that a spreadsheet would run or change, so that 00417 and 417 stay two patients.
+// One that starts with an apostrophe gets another, so that taking one off always gives the text.
 func identifier(key string) string {
-	if strings.HasPrefix(key, "'") || spreadsheetChanges(key) {
+	if strings.HasPrefix(key, "'") || spreadsheetRuns(key) || spreadsheetChanges(key) {
 		return "'" + key
 	}
-	return inert(key)
+	return key
+}
+
+func spreadsheetRuns(cell string) bool {
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }))
+	return strings.ContainsRune("=+-@＝＋－＠", first)
 }
 
 func spreadsheetChanges(key string) bool {

@@ -1,15 +1,20 @@
 package export
 
-import "io"
+import (
+	"io"
+	"slices"
+)
 
-// WriteTable writes a CSV file that a spreadsheet opens as it is, and in which every cell stays text.
-// The first column holds identifiers, such as wristbands.
-func WriteTable(w io.Writer, columns []string, rows [][]string) error {
+// WriteTable writes a CSV file that a spreadsheet opens as it is. Every cell stays text, but for those of the named
+// columns, which have true or false.
+func WriteTable(w io.Writer, columns []string, rows [][]string, flags ...string) error {
 	text := appendRow([]byte(byteOrderMark), columns...)
 	for _, row := range rows {
-		cells := []string{identifier(row[0])}
-		for _, cell := range row[1:] {
-			cells = append(cells, inert(cell))
+		cells := slices.Clone(row)
+		for i, cell := range cells {
+			if !slices.Contains(flags, columns[i]) {
+				cells[i] = identifier(cell)
+			}
 		}
 		text = appendRow(text, cells...)
 	}

@@ -32,7 +32,7 @@ func (l List) WriteCharts(w io.Writer) error {
 	if l.Unproved > 0 {
 		rows = append(rows, []string{"", "counted above on a revoked server's word; any chart may lack these", "", "", "", "", strconv.Itoa(l.Unproved), "", "", "", ""})
 	}
-	return export.WriteTable(w, columns, rows)
+	return export.WriteTable(w, columns, rows, "in_care", "place_unsure")
 }
 
 func (c Chart) inCareText() string {
