@@ -52,11 +52,10 @@ func (a *api) closing(w http.ResponseWriter, r *http.Request) error {
 
 // checkArchive reads back an archive, which is the request's body. It keeps none of it.
 func (a *api) checkArchive(w http.ResponseWriter, r *http.Request) error {
-	body := &steadyReader{r: r.Body, control: http.NewResponseController(w)}
+	body := newUpload(w, r)
 	checked, err := a.readBack(r, body)
 	if err != nil {
-		_, _ = io.Copy(io.Discard, body) // a browser that is still sending would see a broken connection, and not the refusal
-		return err
+		return body.refuse(err)
 	}
 	a.checked.Store(checked)
 	return reply.JSON(w, http.StatusOK, checked)
@@ -112,15 +111,4 @@ func (a *api) closeMission(w http.ResponseWriter, r *http.Request) error {
 		}
 		return s.CloseMission(checked.positions)
 	})
-}
-
-// A steadyReader takes a body of any length, and cuts off only a sender who has stalled.
-type steadyReader struct {
-	r       io.Reader
-	control *http.ResponseController
-}
-
-func (s *steadyReader) Read(p []byte) (int, error) {
-	_ = s.control.SetReadDeadline(time.Now().Add(longestStall)) // only a test's recorder has none
-	return s.r.Read(p)
 }

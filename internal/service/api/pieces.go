@@ -1,7 +1,6 @@
 package api
 
 import (
-	"io"
 	"net/http"
 
 	"lifeboat/internal/service/api/reply"
@@ -20,11 +19,10 @@ func (a *api) savePieces(w http.ResponseWriter, r *http.Request) error {
 
 // checkPieces reads that file back, which is the request's body.
 func (a *api) checkPieces(w http.ResponseWriter, r *http.Request) error {
-	body := &steadyReader{r: r.Body, control: http.NewResponseController(w)}
+	body := newUpload(w, r)
 	unsaved, err := control.CheckPieces(r.Context(), a.host, a.host.Identity().Site, body)
 	if err != nil {
-		_, _ = io.Copy(io.Discard, body) // a browser that is still sending would see a broken connection, and not the refusal
-		return reply.With(http.StatusUnprocessableEntity, err)
+		return body.refuse(reply.With(http.StatusUnprocessableEntity, err))
 	}
 	return reply.JSON(w, http.StatusOK, map[string]int{"unsaved_pieces": unsaved})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"lifeboat/internal/core/server"
@@ -102,7 +103,7 @@ func AwaitLastCheck(ctx context.Context, backend Backend) error {
 // SendExport answers a request with a snapshot's history, and with its standing in a header.
 func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Snapshot) error {
 	standing := snapshot.Standing()
-	w.Header().Set(standingHeader, url.PathEscape(Describe(standing)))
+	w.Header().Set(standingHeader, inHeader(Describe(standing)))
 	w.WriteHeader(http.StatusOK)
 	own, former := snapshot.Gaps()
 	gaps := export.GapsOf(own, former, snapshot.Omitted)
@@ -114,6 +115,19 @@ func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Sn
 		State: string(standing.State), Complete: standing.State == server.Whole && len(standing.Except) == 0,
 		Detail: Describe(standing), Fingerprint: snapshot.Fingerprint().String(), At: snapshot.Taken.UnixMilli(),
 	})
+}
+
+// inHeader percent-encodes a sentence, and cuts it to what a proxy will pass on: nginx allows 4 KiB for all the headers.
+func inHeader(sentence string) string {
+	const mostBytes = 2000
+	var encoded strings.Builder
+	for _, r := range sentence {
+		if encoded.Len() >= mostBytes {
+			return encoded.String() + url.PathEscape("… and more, which the status lists")
+		}
+		encoded.WriteString(url.PathEscape(string(r)))
+	}
+	return encoded.String()
 }
 
 func (h handlers) prepareExport(r *http.Request) (export.Format, *server.Snapshot, error) {
