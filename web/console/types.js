@@ -16,6 +16,7 @@
  * @property {number} for_review
  * @property {number} rejected
  * @property {number} held_acts
+ * @property {number} acts
  * @property {boolean} stamping
  * @property {boolean} closed
  * @property {string[]} unheard
@@ -27,7 +28,7 @@
  * @property {{own: boolean, spare: boolean, behind: number}[]} mirrors
  * @property {{key: string, url: string, state: string, tried?: string}[]} standbys
  * @property {KnownServer[] | null} servers
- * @property {{code: string, changes: number, in_force: boolean, lagging: string[]}} [kit]
+ * @property {{code: string, changes: number, in_force: boolean, lagging: string[], leaked?: string[]}} [kit]
  * @property {Checkpoint | null} checkpoint
  * @property {Role} role
  * @property {Rehearsals} rehearsals

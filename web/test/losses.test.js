@@ -113,8 +113,8 @@ test("a rebuild with records lost", async (t) => {
     await press(page, "The rebuild's report");
     await sees(new RegExp(`^Not proved.* of the ${total.toLocaleString("en")} records .*, ${lost} ${verdict}`));
     await sees(checkpoint.code);
-    const inCare = partlyBack === 0 ? "not known" : `not known; at least ${partlyBack}`;
-    await sees(`${lost} records, in ${patients + partlyBack} charts. Patients in care who lack records: ${inCare}.`);
+    // What a chart that is partly back lacks may be a discharge, since no index names it.
+    await sees(`${lost} records, in ${patients + partlyBack} charts. Patients in care who lack records: not known.`);
     await sees(`Of ${patients} patients, too little is back to tell`);
     assert.equal(await page.locator(".proof .good").count(), 0);
     await press(page, "The full list");
@@ -174,6 +174,8 @@ test("a rebuild with records lost", async (t) => {
     await sees("The mission is closed");
     await sees(`${lost} records missing`);
     await sees("Except: phone gone-1, written off");
+    await sees("a closed mission has no phones to hold it");
+    assert.match(site.run("status"), /a closed mission has no phones to hold it/);
   });
 
   const pieces = join(site.folder, "saved.pieces");

@@ -82,6 +82,36 @@ test("a held act is listed, and can be dismissed", async (t) => {
   await page.unrouteAll({ behavior: "wait" }); // or the next status would be asked of a server that has gone
 });
 
+test("the review screen follows a record that comes as another leaves, and keeps no success above a failure", async (t) => {
+  const site = await Site.found();
+  t.after(() => site.destroy());
+  const page = await openConsole(site);
+  t.after(() => page.context().close());
+  let acts = 0;
+  await page.route("**/api/v1/reviews", (route) => {
+    const held = { id: `id-${acts}`, author: "amal", time: "2027-01-01T00:00:00Z", key: `P-${acts}`, kind: "note" };
+    return route.fulfill({ json: { events: [{ ...held, body: {} }], total: 1, acts: [] } });
+  });
+  await page.route("**/api/v1/acceptances", (route) => {
+    acts++;
+    return route.fulfill({ status: 204 });
+  });
+  await page.route("**/api/v1/status", async (route) => {
+    const json = await page.evaluate(async () => (await fetch("/api/v1/status?unrouted")).json());
+    await route.fulfill({ json: { ...json, for_review: 1, acts } });
+  });
+  await press(page, "Review them");
+  await page.getByRole("checkbox", { name: "Tick note of P-0" }).check();
+  const confirmed = page.waitForEvent("dialog").then((dialog) => dialog.accept());
+  await Promise.all([press(page, "Accept the ticked records"), confirmed]);
+  await page.getByText("1 record accepted").waitFor();
+  await page.getByRole("checkbox", { name: "Tick note of P-1" }).waitFor();
+  await press(page, "Accept the ticked records");
+  await page.getByText("Tick the records that someone").waitFor();
+  assert.equal(await page.getByText("1 record accepted").count(), 0);
+  await page.unrouteAll({ behavior: "wait" }); // or the next status would be asked of a server that has gone
+});
+
 test("the report marks a ward that is a guess, and names those who may be in care", async (t) => {
   const site = await Site.found();
   t.after(() => site.destroy());
@@ -91,13 +121,15 @@ test("the report marks a ward that is a guess, and names those who may be in car
     { key: "P-1", name: "Ada", ward: "A", bed: "4", missing: 1, in_care: true, place_unsure: true },
     { key: "P-2", name: "Bo", ward: "A", bed: "5", missing: 1, in_care: true },
     { key: "P-3", name: "Cy", missing: 1, care_unknown: true },
+    { key: "P-4", name: "Di", missing: 1, in_care: true, place_unsure: true },
   ];
-  const standing = { state: "gaps", missing: 3, unheard: [], except: [] };
+  const standing = { state: "gaps", missing: 4, unheard: [], except: [] };
   const json = { standing, charts, phones: [], named: [], uncounted: 0, unproved: 0 };
   await page.route("**/api/v1/missing", (route) => route.fulfill({ json }));
   await page.getByRole("link", { name: "Enrol" }).first().waitFor();
   await page.goto(`${site.url}/console/#proof`);
   await page.getByRole("row", { name: "P-1 Ada A? 4?" }).waitFor();
   await page.getByRole("row", { name: "P-2 Bo A 5 1" }).waitFor();
-  await page.getByText(/not known; at least 2.*whether they are in care: P-3/).waitFor();
+  await page.getByRole("row", { name: "P-4 Di ? 1" }).waitFor();
+  await page.getByText(/not known; at least 1\. .*whether they are in care: P-3/).waitFor();
 });

@@ -23,6 +23,7 @@ func (s *Server) Status() Status {
 		ForReview:        len(s.rebuild.review.Waiting()) + len(s.rebuild.review.Intruded()),
 		Rejected:         len(s.rebuild.review.Rejected()),
 		HeldActs:         len(s.HeldActs()),
+		Acts:             s.roster.CountActs(),
 		Damage:           append([]string{}, s.Damage()...),
 		FromHolders:      s.writes.holders.Tally().Writes,
 		Closed:           s.roster.Closed(),

@@ -27,7 +27,7 @@ export const inCareTable = (charts) => [
   table(
     ["Wristband", "Name", "Ward", "Bed", "Records missing", "The latest"],
     charts.map((c) => {
-      const place = [c.ward, c.bed].map((text) => (text && c.place_unsure ? `${text}?` : text));
+      const place = c.place_unsure ? [`${c.ward ?? ""}?`, c.bed && `${c.bed}?`] : [c.ward, c.bed];
       return [c.key, c.name || "Not known", ...place, number(c.missing), latest(c)];
     }),
   ),

@@ -169,7 +169,9 @@ function problems(status) {
     ...(status.role.warnings ?? []),
     status.role.key_on_disk &&
       status.events > 0 &&
-      "A thief could read this server, because its key stays on its disk until three phones have connected.",
+      (status.closed
+        ? "A thief could read this server, because its key is on its disk: a closed mission has no phones to hold it."
+        : "A thief could read this server, because its key stays on its disk until three phones have connected."),
     status.role.disk_error && `${headings.diskFailed}: ${status.role.disk_error}`,
     status.damage.length > 0 && `${headings.damage}, and is fetched again: ${some(status.damage, 2)}`,
     status.for_review > 0 && [

@@ -63,7 +63,8 @@ function missing({ standing, charts, uncounted, unproved }) {
   const unsure = charts.filter((chart) => chart.care_unknown).map((chart) => chart.key);
   const unknown = unsure.length;
   const exact = uncounted === 0 && unproved === 0;
-  const atLeast = inCare.length > 0 ? `not known; at least ${number(inCare.length)}` : "not known";
+  const certain = inCare.filter((chart) => !chart.place_unsure).length; // a missing record may discharge the others
+  const atLeast = certain > 0 ? `not known; at least ${number(certain)}` : "not known";
   return [
     h(
       "p",

@@ -87,6 +87,7 @@ function tickList(choices, outcome) {
 
   /** @param {Verdict} verdict */
   async function decide({ question, path, done }) {
+    fill(outcome);
     const ids = [...boxes].filter(([, box]) => box.checked).map(([id]) => id);
     if (ids.length === 0) throw new Error("Tick the records that someone who answers for them has checked.");
     if (!confirm(question(count(ids.length, "record")))) return;
@@ -153,7 +154,8 @@ export function reviewScreen() {
     before: h("div", {}, card(headings.review, h("p", {}, advice), outcome, waiting), others, theft.element),
     async live(status) {
       theft.show(status);
-      const counts = `${status.for_review} ${status.rejected} ${status.held_acts}`;
+      // One record may come as another is decided, and then only the count of acts shows it.
+      const counts = `${status.for_review} ${status.rejected} ${status.held_acts} ${status.acts}`;
       if (counts !== drawnFor) await draw(status);
       drawnFor = counts;
       return h("div");

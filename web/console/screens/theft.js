@@ -17,11 +17,11 @@ export function theftCard() {
   const answer = h("div");
   const ask = () => showRecords(new URLSearchParams({ carer: phone.value, from: since.value }), answer);
   const element = card(
-    "Written before the revocation",
+    "Already in the charts",
     h(
       "p",
       {},
-      "What a thief wrote before then is in the charts already. Look it over, and correct in the app whatever is false.",
+      "What a thief wrote before the revocation is in the charts, and so is what has been accepted since. Look it over, and correct in the app whatever is false.",
     ),
     form(
       "Show what it wrote",

@@ -29,6 +29,7 @@ type Status struct {
 	ForReview int      `json:"for_review"` // events of revoked phones and servers
 	Rejected  int      `json:"rejected"`   // besides those, the ones that an operator has rejected
 	HeldActs  int      `json:"held_acts"`  // acts of revoked servers, to be made again or dismissed
+	Acts      int      `json:"acts"`       // rises with each act of an operator, such as a decision on a held event
 	Damage    []string `json:"damage"`
 	Closed    bool     `json:"closed"` // the mission is, and its phones erase themselves
 	// FromHolders counts the writes that have come, since the server started, from phones that carried them for their authors.
