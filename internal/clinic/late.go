@@ -50,20 +50,24 @@ func lateRecords(k record.Knowledge, holdings roster.Holdings, h record.History,
 			named[id] = named[id] || id.Phone != r.ID.Phone
 		}
 	}
-	var next, nextTerm *record.Record // the next order or dose, and the first one of a later term
-	isLate := func(r *record.Record) bool {
+	var next *record.Record       // the next order or dose
+	var laterTerms record.History // the first of those in each later term, the latest first
+	isLate := func(r *record.Record) (late bool, by *record.Record) {
 		if r.Position.Seq == 0 || named[r.ID] || r.Entry.Fields.WrittenWhile(event.InTouch) {
-			return list.Overlooked(r)
+			return list.Overlooked(r), laterTerms.Last()
 		}
-		return r.SlowToArrive() || missed(k, holdings, nextTerm, r)
+		by = missedBy(k, holdings, laterTerms, r)
+		return r.SlowToArrive() || by != nil, by
 	}
 	for _, r := range slices.Backward(records) {
-		if next != nil && next.Place().Term > r.Place().Term {
-			nextTerm = next
+		if next != nil && next.Place().Term > r.Place().Term && next != laterTerms.Last() {
+			laterTerms = append(laterTerms, next)
 		}
-		if r.Kind != record.KindOrder && isLate(r) {
-			late = append(late, r)
-			unseen[r] = offline(nextTerm) && !offline(r) && !r.SlowToArrive()
+		if r.Kind != record.KindOrder {
+			if is, by := isLate(r); is {
+				late = append(late, r)
+				unseen[r] = offline(by) && !offline(r) && !r.SlowToArrive()
+			}
 		}
 		if r.Kind != record.KindAllergy && r.Position.Seq != 0 {
 			next = r
@@ -75,16 +79,18 @@ func lateRecords(k record.Knowledge, holdings roster.Holdings, h record.History,
 
 func offline(r *record.Record) bool { return r != nil && r.Entry.Fields.WrittenWhile(event.NoServer) }
 
-// missed reports whether drugs were ordered or given, in a later term, without a record that their author could not have
-// been shown: the author had no server, or one that is not known to have held it.
-func missed(k record.Knowledge, holdings roster.Holdings, next, old *record.Record) bool {
-	if next == nil || k.Saw(next, old) {
-		return false
+// missedBy gives an order or a dose of a later term that was written without a record which its author could not have been
+// shown: the author had no server, or one that is not known to have held it. The search ends at the first author who had seen it.
+func missedBy(k record.Knowledge, holdings roster.Holdings, laterTerms record.History, old *record.Record) *record.Record {
+	for _, next := range slices.Backward(laterTerms) {
+		if k.Saw(next, old) || old.Kind != record.KindAllergy && next.Time-old.Time >= record.DoseMatters.Milliseconds() {
+			break
+		}
+		if offline(next) || next.SlowToArrive() || !holdings.Had(next.Place().Term, old.Position) {
+			return next
+		}
 	}
-	if old.Kind != record.KindAllergy && next.Time-old.Time >= record.DoseMatters.Milliseconds() {
-		return false
-	}
-	return offline(next) || next.SlowToArrive() || !holdings.Had(next.Place().Term, old.Position)
+	return nil
 }
 
 // courses sorts doses by drug, with those given apart from those withheld. In each course the latest comes first.

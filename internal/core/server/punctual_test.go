@@ -67,6 +67,22 @@ func TestARecordIsLateInANewTermOnlyIfItsServerLackedIt(t *testing.T) {
 	}
 }
 
+func TestADoseAfterAHarmlessTermDoesNotHideWhatABlankServerMissed(t *testing.T) {
+	late := lateAlerts(t, func(s *site) {
+		s.freeze(0)
+		s.run(time.Second)
+		must(s.server.Submit("between", drugRecord("drug_order", `{"drug":"paracetamol"}`)))
+		s.run(time.Second)
+		s.replace()
+		s.restartDated()
+		s.connect(s.phones[3])
+		s.run(2 * time.Second)
+	})
+	if late != 2 {
+		t.Errorf("%d records are late, not 2", late)
+	}
+}
+
 func TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack(t *testing.T) {
 	late := lateAlerts(t, func(s *site) {
 		s.replace()
