@@ -23,6 +23,8 @@ type schedule struct {
 	last  int64         // when the last one ended, in Unix milliseconds by the phone's own clock
 	after time.Duration // how long after that the next is due; zero if it is due now
 	runs  int           // how many runs the phone held then
+	// serverOrigin is the latest that a server's clock, by the ends of its syncs, read when the monotonic clock began.
+	serverOrigin int64
 
 	called bool // a server has sent wire.SyncSoon since the last one was asked for
 }
@@ -141,6 +143,7 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.link.reportDue = true
 	p.noteSyncInPocket(now)
 	p.schedule.last = now.Wall
+	p.schedule.serverOrigin = max(p.schedule.serverOrigin, m.AsOf-now.Mono.Milliseconds())
 	p.schedule.after = p.cfg.SyncPeriod + p.jitter()
 	if p.savesData && !p.schedule.called && p.runStore.Len() == p.schedule.runs && !m.Lean && m.Standing == p.state.Standing {
 		p.schedule.after = idleSyncPeriod
@@ -166,6 +169,14 @@ func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
 	p.scrub()
 	p.recall.synced = p.runStore.Holdings().Index
 	p.schedule.runs = p.runStore.Len()
+}
+
+// LatestTime is the later of this device's clock and its server's, in Unix milliseconds. It is zero until a sync has ended.
+func (p *Phone) LatestTime(now clock.Now) int64 {
+	if p.schedule.serverOrigin == 0 {
+		return 0
+	}
+	return max(now.Wall, p.schedule.serverOrigin+now.Mono.Milliseconds())
 }
 
 func (p *Phone) jitter() time.Duration {

@@ -157,11 +157,22 @@ func (s *Server) rosterChanged() {
 
 // record adds a change to the roster. Every record but a term's opening comes this way.
 func (s *Server) record(change roster.Change) error {
-	err := s.terms.Record(s.roster.Dated(change, s.clock.Confirmed()), s.makeRoom)
+	err := s.terms.Record(s.roster.Dated(change, s.timeFor(&change)), s.makeRoom)
 	if err == nil && change.AskedFor() {
 		s.LogAct(s.members.desk.Describe(change))
 	}
 	return err
+}
+
+// timeFor is the time to give an act that is made now, as roster.Asked describes.
+func (s *Server) timeFor(change *roster.Change) int64 {
+	switch earliest, latest := s.clock.Bounds(); {
+	case change.LetsIn():
+		return earliest
+	case change.ShutsOut():
+		return latest
+	}
+	return s.clock.Confirmed()
 }
 
 // makeRoom goes on in a new term, if the open one's log cannot take so many more bytes.

@@ -19,19 +19,39 @@ func (s *Server) RecordToken(token roster.Token) error {
 
 // RecordTokenMade is RecordToken for a token that was made some time ago.
 func (s *Server) RecordTokenMade(token roster.Token, ago time.Duration) error {
-	return s.recordToken(roster.Change{Token: &token, Asked: s.askedBefore(ago)})
+	change := roster.Change{Token: &token}
+	change.Asked = s.askedBefore(&change, ago)
+	return s.recordToken(change)
 }
 
 // RecordSignOut is RecordToken for a revocation that ends every token and sign-in of its name.
 func (s *Server) RecordSignOut(token roster.Token, ago time.Duration) error {
-	return s.recordToken(roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli(), Asked: s.askedBefore(ago)})
+	change := roster.Change{Token: &token, SignedOut: s.Time().Add(-ago).UnixMilli()}
+	change.Asked = s.askedBefore(&change, ago)
+	if ago > s.terms.Age() {
+		change.Asked.Stored = change.SignedOut
+	}
+	return s.recordToken(change)
 }
 
-// askedBefore dates an act that has waited. It is nil, which stands for now, if the clocks cannot be believed.
-func (s *Server) askedBefore(ago time.Duration) *roster.Asked {
-	at := s.clock.Confirmed() - ago.Milliseconds()
-	if s.clock.Confirmed() == 0 || ago < 0 || at < s.clock.Founded() {
-		return nil
+// SignOutNeedsPhones reports whether a sign-out that has waited would end for good a token that seems to be later. A phone's
+// clock will tell whether that is so.
+func (s *Server) SignOutNeedsPhones(name string, ago time.Duration) bool {
+	return ago > s.terms.Age() && s.clock.Poll.Phones(s.now.Mono) == 0 && len(s.roster.TokensMadeAfter(name, s.Time().Add(-ago).UnixMilli())) > 0
+}
+
+// LatestTime is the time that a revocation would be given now, in Unix milliseconds, or zero if no two clocks agree.
+func (s *Server) LatestTime() int64 {
+	_, latest := s.clock.Bounds()
+	return latest
+}
+
+// askedBefore dates an act that has waited. It gives no time if the clocks cannot be believed.
+func (s *Server) askedBefore(change *roster.Change, ago time.Duration) *roster.Asked {
+	now := s.timeFor(change)
+	at := now - ago.Milliseconds()
+	if now == 0 || ago < 0 || at < s.clock.Founded() {
+		return &roster.Asked{}
 	}
 	return &roster.Asked{Time: at}
 }

@@ -15,12 +15,16 @@ const clocksDiffer = int64(5 * time.Minute / time.Millisecond)
 
 // Asked is the circumstances of an act. Releases up to 0.8.0 recorded none.
 type Asked struct {
-	// Time is in Unix milliseconds. It is zero unless two clocks agreed on it.
+	// Time is in Unix milliseconds. It is zero unless two clocks agreed on it. Where they differ, a revocation has the later,
+	// and an enrolment or a token the earlier, so that no one wrong clock can put a thief's after its revocation.
 	Time int64 `cbor:"1,keyasint,omitempty"`
 	// Knew covers every record on the act's subjects that its server held.
 	Knew Vector `cbor:"2,keyasint,omitzero"`
 	// Name is the name of a phone, as the operator gave it. Beside a Cancel, it makes that the revocation of the name.
 	Name string `cbor:"3,keyasint,omitempty"`
+	// Stored is set for a sign-out that waited in a folder, and so may have come before what it knew. It is when it was
+	// put there, by its server's clock alone.
+	Stored int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // A subject is one thing that acts can disagree on.
@@ -74,6 +78,14 @@ func (c *Change) subjects() (all []subject) {
 	return all
 }
 
+// LetsIn reports whether a change is an enrolment or a new token.
+func (c *Change) LetsIn() bool { return c.Enrol != nil || c.Token != nil && !c.Token.Revoked }
+
+// ShutsOut reports whether a change revokes a phone, a slip or a token.
+func (c *Change) ShutsOut() bool {
+	return c.Revoke != 0 || c.Cancel != nil || c.Token != nil && c.Token.Revoked
+}
+
 // noteSubjects follows every record, void or not.
 func (r *Roster) noteSubjects(at event.Position, c *Change) {
 	for _, s := range c.subjects() {
@@ -90,8 +102,8 @@ func (r *Roster) Dated(c Change, now int64) Change {
 	}
 	asked := Asked{Time: now}
 	if c.Asked != nil {
-		asked.Name = c.Asked.Name
-		if c.Asked.Time != 0 {
+		asked.Name, asked.Stored = c.Asked.Name, c.Asked.Stored
+		if c.Asked.Time != 0 || c.Asked.Stored != 0 {
 			asked.Time = c.Asked.Time
 		}
 	}

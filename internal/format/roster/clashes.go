@@ -46,10 +46,11 @@ type opinions struct {
 	recordsOn map[subject]Vector // covers the records on each subject
 	words     map[subject][]word // each in order, with the one in force last
 	contested map[subject]bool   // some word on it did not know of another
+	crossings map[subject][]crossing
 }
 
 func newOpinions() opinions {
-	return opinions{recordsOn: map[subject]Vector{}, words: map[subject][]word{}, contested: map[subject]bool{}}
+	return opinions{recordsOn: map[subject]Vector{}, words: map[subject][]word{}, contested: map[subject]bool{}, crossings: map[subject][]crossing{}}
 }
 
 // say adds a word, and gives the one that is then in force.
@@ -83,6 +84,7 @@ func (r *Roster) Clashes() (all []Clash) {
 		return cmp.Or(cmp.Compare(a.about, b.about), cmp.Compare(a.line, b.line), cmp.Compare(a.name, b.name))
 	}
 	for _, s := range slices.SortedFunc(maps.Keys(r.contested), byName) {
+		all = append(all, r.crossed(s)...)
 		if !r.matters(s) {
 			continue
 		}

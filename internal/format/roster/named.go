@@ -1,7 +1,10 @@
 package roster
 
 import (
+	"slices"
+
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/names"
 )
 
 // An operator names a phone or a token, and the server may not have heard of all that bear the name. So an act on a name also
@@ -18,14 +21,14 @@ func (r *Roster) bindNames(at event.Position, c *Change) {
 			continue
 		}
 		n, w := r.usedNames[s], wordOf(at, c, "", 0)
-		if c.Enrol == nil && (c.Token == nil || c.Token.Revoked) {
+		if !c.LetsIn() {
 			for _, bearer := range n.bearers {
-				r.bind(w, bearer)
+				r.bind(s, w, bearer)
 			}
 			n.acts = append(n.acts, w)
 		} else if !r.isVoid(at) {
 			for _, act := range n.acts {
-				r.bind(act, w)
+				r.bind(s, act, w)
 			}
 			n.bearers = append(n.bearers, w)
 		}
@@ -33,12 +36,29 @@ func (r *Roster) bindNames(at event.Position, c *Change) {
 	}
 }
 
-func (r *Roster) bind(act, bearer word) {
-	if bearer.change.Enrol == nil {
-		r.bindToken(act, bearer)
-	} else if !act.knew(bearer.origin) && !bearer.surelyAfter(act.origin) {
+func (r *Roster) bind(s subject, act, bearer word) {
+	switch {
+	case bearer.change.Enrol == nil:
+		r.bindToken(s, act, bearer)
+	case act.knew(bearer.origin) || bearer.surelyAfter(act.origin):
+	case bearer.laterThan(act.origin) && r.replacesPhoneOf(s, act, bearer):
+		r.noteCrossing(s, crossing{revocation: act, bearer: bearer, spared: true})
+	default:
 		r.bindPhone(act, bearer)
+		r.noteCrossing(s, crossing{revocation: act, bearer: bearer})
 	}
+}
+
+// replacesPhoneOf reports whether an enrolment followed another server's revocation of the very phone that an act revoked.
+// An act that knew of that one was meant for some later phone.
+func (r *Roster) replacesPhoneOf(s subject, act, enrolment word) bool {
+	twins := slices.DeleteFunc(slices.Clone(r.usedNames[s].acts), func(other word) bool {
+		return act.change.Revoke == 0 || other.change.Revoke != act.change.Revoke || r.isVoid(other.record)
+	})
+	knownTo := func(w word) bool {
+		return slices.ContainsFunc(twins, func(twin word) bool { return w.knew(twin.origin) })
+	}
+	return knownTo(enrolment) && !knownTo(act)
 }
 
 func (r *Roster) bindPhone(act, enrolment word) {
@@ -83,13 +103,26 @@ func (r *Roster) withholdWriteOff(at event.Position, c *Change, enrolment word) 
 
 // bindToken ends a token by a sign-out of its name. That may have waited in a stopped server's folder, so to have known of
 // a token is not to have come after it.
-func (r *Roster) bindToken(signOut, issue word) {
+func (r *Roster) bindToken(s subject, signOut, issue word) {
 	token := r.tokens[issue.change.Token.Hash]
 	newer := issue.surelyAfter(signOut.origin) || signOut.knew(issue.origin) && issue.laterThan(signOut.origin)
 	// Up to 0.8.0, a term's sign-outs and tokens could be recorded in either order.
 	newer = newer || signOut.asked == nil && signOut.record.Term == issue.record.Term
+	if !newer {
+		r.noteCrossing(s, crossing{revocation: signOut, bearer: issue})
+	}
 	if !token.Revoked && !newer {
 		token.Revoked = true
 		r.fold(signOut.record, &Change{Token: &token, Stamped: signOut.change.Stamped, Bounded: signOut.change.Bounded})
 	}
+}
+
+// TokensMadeAfter is those of a name's live tokens that are dated after a time in Unix milliseconds.
+func (r *Roster) TokensMadeAfter(name string, at int64) (later []event.Hash) {
+	for _, issue := range r.usedNames[subject{about: aboutTokenName, name: names.Plain(name)}].bearers {
+		if hash := issue.change.Token.Hash; issue.time() > max(at, 0) && !r.tokens[hash].Revoked {
+			later = append(later, hash)
+		}
+	}
+	return later
 }

@@ -35,6 +35,17 @@ func (h *Host) WithRoster(ctx context.Context, f func(*roster.Roster, time.Time)
 	return err
 }
 
+// LatestTime is the latest that the site's time may be, in Unix milliseconds, or zero if there is only this machine's word for it.
+func (h *Host) LatestTime(ctx context.Context) (latest int64) {
+	switch current, _ := h.currentRole(); {
+	case current.core != nil:
+		_ = current.core.peek(ctx, func(s *server.Server) { latest = s.LatestTime() }) // one that has stopped knows no time
+	case current.mirror != nil:
+		current.mirror.Do(func(p *phone.Phone, now clock.Now) { latest = p.LatestTime(now) })
+	}
+	return latest
+}
+
 // GatheringRoster reports whether the server has yet to open its first term, so that more of the roster may be on its way.
 func (h *Host) GatheringRoster(ctx context.Context) (gathering bool) {
 	if current, _ := h.currentRole(); current.core != nil {

@@ -48,7 +48,7 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 		}
 	})
 	if err == nil && onRoster {
-		err = a.checkStoredSignOut(ctx, who.Name)
+		err = a.checkStoredSignOut(ctx, who.Name, hash)
 	}
 	if err != nil {
 		return token.Token{}, err
@@ -56,15 +56,16 @@ func (a *api) findToken(ctx context.Context, secret string) (token.Token, error)
 	return who, refusal
 }
 
-// checkStoredSignOut refuses the roster's tokens of a name while its revocation waits in the folder to be recorded.
-func (a *api) checkStoredSignOut(ctx context.Context, name string) error {
+// checkStoredSignOut refuses one of the roster's tokens while a later revocation of its name waits in the folder to be recorded.
+func (a *api) checkStoredSignOut(ctx context.Context, name string, hash token.Hash) error {
 	request, stored := a.tokens.LatestSignOut(name)
 	if !stored {
 		return nil
 	}
-	var recorded bool
-	err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { _, recorded = r.Token(request) })
-	if err == nil && !recorded {
+	var suspended bool
+	latest := a.host.LatestTime(ctx)
+	err := a.withRoster(ctx, func(r *roster.Roster, _ time.Time) { suspended = control.Suspends(request, hash, r, latest) })
+	if err == nil && suspended {
 		return token.ErrUnknown
 	}
 	return err

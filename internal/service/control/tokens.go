@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/known/sitetime"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/names"
@@ -49,7 +50,8 @@ func TokensOf(ctx context.Context, host *serverhost.Host) (all Tokens, err error
 	if err != nil {
 		return all, err
 	}
-	err = host.WithRoster(ctx, func(r *roster.Roster, now time.Time) { all = tokensBy(r, local, now) })
+	latest := host.LatestTime(ctx)
+	err = host.WithRoster(ctx, func(r *roster.Roster, now time.Time) { all = tokensBy(r, local, now, latest) })
 	all.Role = host.Role()
 	return all, err
 }
@@ -66,21 +68,18 @@ func TokensOnDisk(dir string, keys folder.KeySource) (Tokens, error) {
 	if err := errors.Join(errFiles, errRoster); err != nil {
 		return Tokens{}, err
 	}
-	all := tokensBy(r, local, time.Now())
+	all := tokensBy(r, local, time.Now(), 0)
 	all.Role = serverhost.Role{Stopped: true, Locked: locked}
 	return all, nil
 }
 
-func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time) Tokens {
-	waiting := map[string]bool{} // the names whose revocations have yet to be recorded
-	for hash, file := range local {
-		if _, recorded := r.Token(hash); file.WholeName && !recorded {
-			waiting[names.Plain(file.Name)] = true
+func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time, latest int64) Tokens {
+	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool { return t.Revoked || local[t.Hash].Revoked })
+	for _, file := range local {
+		if file.WholeName {
+			live = slices.DeleteFunc(live, func(t roster.Token) bool { return names.Same(t.Name, file.Name) && Suspends(file, t.Hash, r, latest) })
 		}
 	}
-	live := slices.DeleteFunc(r.Tokens(), func(t roster.Token) bool {
-		return t.Revoked || local[t.Hash].Revoked || waiting[names.Plain(t.Name)]
-	})
 	for hash, file := range local {
 		if _, known := r.Token(hash); !known && FileStands(file, r, now) {
 			live = append(live, recordOf(file))
@@ -88,6 +87,17 @@ func tokensBy(r *roster.Roster, local map[token.Hash]token.Token, now time.Time)
 	}
 	slices.SortFunc(live, func(a, b roster.Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role)) })
 	return Tokens{Live: live, Servers: len(r.Servers())}
+}
+
+// Suspends reports whether a sign-out that is stored in the folder stops one of the roster's tokens of its name. It does until it
+// is recorded, unless the token was made after it. The time is that of serverhost.Host.LatestTime.
+func Suspends(signOut token.Token, hash token.Hash, r *roster.Roster, latest int64) bool {
+	if _, recorded := r.Token(signOut.Hash); recorded {
+		return false
+	}
+	ago := time.Since(signOut.Made).Milliseconds()
+	dated := 0 <= ago && ago < latest-sitetime.Unset
+	return !dated || !slices.Contains(r.TokensMadeAfter(signOut.Name, latest-ago), hash)
 }
 
 // FileStands reports whether a token that only the folder has may be used, at the given time of the site's.
@@ -154,6 +164,7 @@ func recordTokens(s *server.Server, local map[token.Hash]token.Token) (err error
 	for _, file := range append(wholeNames, others...) {
 		record := func(s *server.Server) { err = s.RecordToken(recordOf(file)) }
 		switch {
+		case file.WholeName && s.SignOutNeedsPhones(file.Name, time.Since(file.Made)) && isLastOfName(file, local):
 		case file.WholeName:
 			err = s.RecordSignOut(recordOf(file), time.Since(file.Made))
 		case file.Revoked && (file.SignIn || file.WithOthers):
@@ -168,4 +179,15 @@ func recordTokens(s *server.Server, local map[token.Hash]token.Token) (err error
 		}
 	}
 	return nil
+}
+
+// isLastOfName is false once the operator has revoked a name again in this folder, or made a token of it. Neither may wait.
+func isLastOfName(signOut token.Token, local map[token.Hash]token.Token) bool {
+	for _, file := range local {
+		asked := file.WholeName || !file.Revoked && !file.SignIn
+		if asked && names.Same(file.Name, signOut.Name) && file.Made.After(signOut.Made) {
+			return false
+		}
+	}
+	return true
 }

@@ -56,11 +56,15 @@ func (s Store) SignOutAll(name string) error {
 	return cmp.Or(durable.WriteFile(path, request[:]), durable.HandOver(path))
 }
 
-// LatestSignOut names the last such request for a name. Until the roster has that, it does not show which tokens have ended.
-func (s Store) LatestSignOut(name string) (request Hash, made bool) {
+// LatestSignOut is the last such request for a name. Until the roster has that, it does not show which tokens have ended.
+func (s Store) LatestSignOut(name string) (request Token, made bool) {
 	stored, _ := os.ReadFile(s.latestSignOutPath(name)) // the request itself is found within a second of a term's opening
-	made = copy(request[:], stored) == len(request)
-	return request, made
+	if len(stored) != len(request.Hash) {
+		return request, false
+	}
+	request, _ = read(s.path(Hash(stored), revokedExt)) // one whose file is damaged has no time, and so spares nothing
+	request.Hash = Hash(stored)
+	return request, true
 }
 
 func (s Store) latestSignOutPath(name string) string {

@@ -108,6 +108,19 @@ func (c *Clock) Confirmed() int64 {
 	return c.Agreed()
 }
 
+// Bounds is Confirmed as this server has it and as its phones do, the earlier first. Another server's clock may differ from
+// this one's, but the two have the phones in common. With no phone, it allows as much as clocks that agree can differ by.
+func (c *Clock) Bounds() (earliest, latest int64) {
+	now, phones := c.Confirmed(), c.Poll.Phones(c.Now.Mono)
+	switch {
+	case now == 0:
+		return 0, 0
+	case phones == 0 || distance(now, phones) > agree:
+		return now - agree, now + agree
+	}
+	return min(now, phones), max(now, phones)
+}
+
 // Reached notes a time that some server of the site has stamped.
 func (c *Clock) Reached(seconds int64) {
 	if seconds*1000 > c.Earliest() {
