@@ -24,9 +24,11 @@ func (p *Phone) onPiled(m *wire.Piled) error {
 	if p.mirror == nil || !m.Share.Share.Valid() {
 		return errors.New("an unexpected share")
 	}
-	if name := share.Park(p.store, *m.Share, m.Doubted); !slices.Contains(p.pile, name) {
+	name := share.Park(p.store, *m.Share, m.Doubted)
+	if !slices.Contains(p.pile, name) {
 		p.pile = append(p.pile, name)
 	}
+	p.send(&wire.PileHeld{Names: []share.Parked{name}})
 	return nil
 }
 

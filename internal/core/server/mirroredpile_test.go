@@ -70,3 +70,32 @@ func TestAMirrorIsNotSentItsSharesAgain(t *testing.T) {
 		t.Error("the mirror has no share")
 	}
 }
+
+func TestACopyIsBehindUntilItHasStoredTheSharesThatWait(t *testing.T) {
+	s := sharingSite(t, 5, 0)
+	s.photograph(6)
+	s.settle()
+	s.replace()
+	s.receiveShares(s.phones[0])
+	mirror := must(phone.OpenMirror(memstore.New(), s.cfg.Identity, s.random))
+	s.phones = append(s.phones, mirror)
+	var crossing []wire.Message
+	s.passes = func(m wire.Message) bool {
+		_, confirms := m.(*wire.PileHeld)
+		if confirms {
+			crossing = append(crossing, m)
+		}
+		return !confirms
+	}
+	s.connect(mirror)
+	s.run(10 * time.Second)
+	if behind := s.server.Status().Mirrors[0].Behind; behind != 6 || !s.server.CopyLacksShares() {
+		t.Fatalf("it is %d behind, with no word that it has the shares of 6 photos", behind)
+	}
+	for _, m := range crossing {
+		s.server.Receive(s.serverNow(), s.last, wire.Encode(m))
+	}
+	if behind := s.server.Status().Mirrors[0].Behind; behind != 0 || s.server.CopyLacksShares() {
+		t.Errorf("it is %d behind, and has them all", behind)
+	}
+}

@@ -194,6 +194,7 @@ func (s *Server) Drain(now clock.Now) Output {
 		s.spreadCopies()
 		s.recopy()
 		s.spreadLarge()
+		s.resumePiles()
 		s.writes.replicator.CallMirrors()
 		s.sendReceipts()
 		s.writes.receipts.TellSafe()

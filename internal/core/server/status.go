@@ -35,7 +35,7 @@ func (s *Server) Status() Status {
 		UncheckedBodies:  s.rebuild.filler.Unchecked(),
 		KeyClashes:       s.writes.sequencer.KeyClashes(),
 		Pages:            report.PagesOf(s.history),
-		Mirrors:          report.MirrorsOf(s.history, s.clients, s.cfg.Identity.Cert.Key),
+		Mirrors:          report.MirrorsOf(s.history, s.clients, s.cfg.Identity.Cert.Key, s.unmirroredInShares),
 	}
 	if st.Stamping {
 		st.Term = s.terms.Open().String()

@@ -20,7 +20,8 @@ func init() {
 // MaxPileNames is the most in one PileHeld.
 const MaxPileNames = 4096
 
-// PileHeld lists such shares that a mirror has. It follows each welcome, in as many messages as it takes.
+// PileHeld lists such shares that a mirror has. It follows each welcome, in as many messages as it takes, and each share
+// that the mirror stores.
 type PileHeld struct {
 	_     struct{} `cbor:",toarray"`
 	Names []share.Parked

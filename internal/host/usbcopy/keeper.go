@@ -175,7 +175,7 @@ func (k *Keeper) copy(ctx context.Context) error {
 		if err := v.disk.ReadFault(); err != nil {
 			return err
 		}
-		idle := k.review(ctx, mirror, forReview.catchUp(ctx) == nil)
+		idle := k.review(ctx, mirror, forReview.catchUp(ctx) == nil && k.hasShares(ctx))
 		paced.relaxed.Store(idle)
 		if idle && !packed && k.Status().State == Current { // records come first, for the stick's time and its room
 			packed = true
@@ -199,8 +199,13 @@ func (k *Keeper) target() (site Site, exposed func() bool, err error) {
 	return site, func() bool { return false }, err
 }
 
+func (k *Keeper) hasShares(ctx context.Context) bool {
+	var lacks bool
+	return k.cfg.Peek(ctx, func(s *server.Server) { lacks = s.CopyLacksShares() }) == nil && !lacks
+}
+
 // review publishes what the mirror holds, once that is durable, and reports whether the mirror is idle. It is told
-// whether the copy has the held events that have no wrapper.
+// whether the copy has the held events that have no wrapper, and the shares that wait for more phones.
 func (k *Keeper) review(ctx context.Context, mirror *phonehost.Host, hasHeld bool) (idle bool) {
 	var seen phone.Status
 	var entries int

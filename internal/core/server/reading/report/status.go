@@ -81,7 +81,7 @@ type Mirror struct {
 	// Spare is left to the host. It is set if that server has said that it would take over, as a mirror never does.
 	Spare  bool `json:"spare"`
 	Own    bool `json:"own"`    // it has this server's key, as its copy does
-	Behind int  `json:"behind"` // whole entries that it lacks
+	Behind int  `json:"behind"` // whole entries that it lacks, and those of which it lacks waiting shares
 }
 
 // PageStatus is how much of one page has been rebuilt, in entries.
@@ -111,12 +111,14 @@ func PagesOf(h *history.History) []PageStatus {
 	return pages
 }
 
-// MirrorsOf is the mirrors that are connected to the server with a key.
-func MirrorsOf(h *history.History, table *clients.Table, own trust.Key) []Mirror {
+// MirrorsOf is the mirrors that are connected to the server with a key. It is given a count of the entries that the server
+// has only in shares, some of which a mirror lacks.
+func MirrorsOf(h *history.History, table *clients.Table, own trust.Key, inShares func(*clients.Session) int) []Mirror {
 	mirrors := []Mirror{}
 	for _, m := range table.Mirrors {
 		if m.Session != nil {
-			mirrors = append(mirrors, Mirror{Key: *m.Mirror, Own: *m.Mirror == own, Behind: h.Ledger.CountHeld(h.Extent.Minus(m.Holdings.Whole))})
+			behind := h.Ledger.CountHeld(h.Extent.Minus(m.Holdings.Whole)) + inShares(m.Session)
+			mirrors = append(mirrors, Mirror{Key: *m.Mirror, Own: *m.Mirror == own, Behind: behind})
 		}
 	}
 	return mirrors
