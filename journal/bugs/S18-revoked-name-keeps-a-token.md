@@ -8,4 +8,4 @@
 
 **Tests.** `TestRevokingATokensNameEndsEveryEarlierTokenAndFlagsItsLaterWrites` and `TestANamesRevocationHoldsFromTheMomentThatItIsStored`. Both failed before.
 
-**Cost.** Each request looks for one more file. If a stored revocation is recorded before anything has confirmed the clock, it also ends a token that another server made meanwhile, which must be made again.
+**Cost.** Each request looks for one more file. [N3602](N3602-waiting-revocation-ends-a-later-token.md) has what becomes of a token that another server made while the revocation waited.

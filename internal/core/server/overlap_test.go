@@ -11,6 +11,8 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/core/server/stamping/terms"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/storage/store/memstore"
 )
 
 func pressure(systolic int) event.Write {
@@ -153,5 +155,25 @@ func TestEqualWritesUnderTwoKeysThatCollideAreNotOneEvent(t *testing.T) {
 		next()
 		s.connect(s.phones...)
 		s.run(3 * time.Second)
+	}
+}
+
+func TestACutOffServerStampsAboveAFarSpareThatWasSlowToTakeOver(t *testing.T) {
+	s := datedSite(t)
+	spare := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
+	s.phones = append(s.phones, spare)
+	s.connect(spare)
+	s.run(2 * time.Second)
+	for _, p := range s.phones {
+		p.Disconnected(s.now)
+	}
+	clear(s.conns)
+	s.run(13 * time.Second)
+	must(s.server.Submit("before the takeover", pressure(125)))
+	before := s.server.Term()
+	s.run(10 * time.Second) // as long as a spare waits whose round trips take five seconds
+	must(s.server.Submit("after it", pressure(70)))
+	if s.server.Term() == before {
+		t.Error("a write was stamped in a term that is older than the spare's may be")
 	}
 }

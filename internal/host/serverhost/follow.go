@@ -25,6 +25,8 @@ const (
 	silenceJitter = 700 * time.Millisecond
 	// tripsToRedial is how many round trips pass between the loss of a link and the leader's next word. A spare waits that much longer.
 	tripsToRedial = 4
+	// longestTrip bounds that wait, since a leader that is cut off must know by when its spare has taken over.
+	longestTrip = 5 * time.Second
 	// longestLook is the most silence that a spare counts from one look to the next.
 	longestLook = 500 * time.Millisecond
 )
@@ -39,7 +41,7 @@ func (h *Host) follow(ctx context.Context, leader string) (stranded bool, err er
 		now := time.Now()
 		sighting, led := h.ledSince(r.mirror, leader, now.Add(-patience))
 		if led {
-			patience = onCable + tripsToRedial*sighting.Trip
+			patience = onCable + tripsToRedial*min(sighting.Trip, longestTrip)
 		}
 		standing := sighting.Standing
 		if h.peers.DisownedAt(leader) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
@@ -104,4 +105,40 @@ func TestANamesRevocationHoldsFromTheMomentThatItIsStored(t *testing.T) {
 		return core.RecordToken(roster.Token{Hash: token.HashOf(later), Name: "lab", Role: "read"})
 	})
 	expect(later, http.StatusOK)
+}
+
+func TestAStoredSignOutStopsOnlyTheTokensThatWereMadeBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	hash := token.HashOf("lb1_lab")
+	s.eventually(func() string {
+		var err error
+		errDo := s.api.do(t.Context(), func(core *server.Server) {
+			if err = server.ErrNotStamping; core.LatestTime() != 0 {
+				err = core.RecordToken(roster.Token{Hash: hash, Name: "lab", Role: "read"})
+			}
+		})
+		if errors.Join(err, errDo) != nil {
+			return "no term is open, or no clocks agree"
+		}
+		return ""
+	})
+	latest := s.host.LatestTime(t.Context())
+	check(s.host.WithRoster(t.Context(), func(r *roster.Roster, _ time.Time) {
+		for _, c := range []struct {
+			stored    time.Time
+			latest    int64
+			suspended bool
+		}{
+			{time.Now().Add(-time.Hour), latest, false},
+			{time.Now().Add(-time.Hour), 0, true},
+			{time.Now(), latest + time.Minute.Milliseconds(), true},
+			{time.Now().Add(time.Hour), latest, true},
+			{time.Time{}, latest, true},
+		} {
+			if control.Suspends(token.Token{Name: "lab", Made: c.stored}, hash, r, c.latest) != c.suspended {
+				t.Errorf("want %+v", c)
+			}
+		}
+	}))
 }

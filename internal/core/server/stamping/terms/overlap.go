@@ -20,9 +20,10 @@ const (
 	// A caller whose position is at most this far ahead may have it from a server whose clock agrees with this one's.
 	maxCallerLead = uint32(sitetime.ClocksAgree / termEvery)
 
-	// A spare that hears nothing from its leader opens a term of its own between these times afterwards.
+	// A spare that hears nothing from its leader opens a term of its own between these times afterwards. A far one waits
+	// for several round trips.
 	takeoverEarliest = 3 * time.Second
-	takeoverLatest   = 12 * time.Second
+	takeoverLatest   = 35 * time.Second
 )
 
 // Why a caller's write cannot be placed after the position that it names.
