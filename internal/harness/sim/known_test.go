@@ -14,6 +14,7 @@ func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, failure := range map[string]string{
 		"N971":  `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
 		"N2610": `care waited: phone-\d still carries`,
+		"N3752": `care waited: phone-\d still carries`,
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()

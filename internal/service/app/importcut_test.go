@@ -9,18 +9,21 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/rescue"
 )
 
-func TestAnImportThatHasStoppedGivesNoAllClearAndCallsNoDoseDue(t *testing.T) {
+// importInTwoTries imports a file whose records are in a term of some number. The first try stops before a patient's allergy.
+// After each, it says what is wrong with her chart on an app, if anything is.
+func importInTwoTries(t *testing.T, term uint32) (faults [2]string) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestSite(t, 64)
 		a := []offline{s.enrol("b1", "A"), s.enrol("b2", "A"), s.enrol("b3", "A")}[0]
 		var lines []string
 		add := func(key, kind, body string) {
-			lines = append(lines, fmt.Sprintf(`{"type":"patient","key":%q,"kind":%q,"body":%s,"id":"7-1-%d","position":"1.00000006:%[4]d","time":%d,"seen":{}}`+"\n",
-				key, kind, body, len(lines)+1, time.Now().UnixMilli()))
+			lines = append(lines, fmt.Sprintf(`{"type":"patient","key":%q,"kind":%q,"body":%s,"id":"7-1-%d","position":"%d.00000006:%[4]d","time":%[6]d,"seen":{}}`+"\n",
+				key, kind, body, len(lines)+1, term, time.Now().UnixMilli()))
 		}
 		add("P-1", "register", `{"ward":"A"}`)
 		add("P-1", "drug_order", `{"drug":"gentamicin","dose":"240 mg","every_h":24}`)
@@ -40,8 +43,24 @@ func TestAnImportThatHasStoppedGivesNoAllClearAndCallsNoDoseDue(t *testing.T) {
 				t.Fatalf("try %d gives %v, and the orders %v", i+1, err, chart.Orders)
 			}
 			if chart.Complete != ended || (chart.Orders[0].UnknownWhy == "") != ended {
-				t.Errorf("after try %d the chart says %q, and its order's doubt is %q", i+1, english.Of(chart.Lacks), chart.Orders[0].UnknownWhy)
+				faults[i] = fmt.Sprintf("after try %d the chart says %q, and its order's doubt is %q", i+1, english.Of(chart.Lacks), chart.Orders[0].UnknownWhy)
 			}
 		}
 	})
+	return faults
+}
+
+func TestAnImportThatHasStoppedGivesNoAllClearAndCallsNoDoseDue(t *testing.T) {
+	if faults := importInTwoTries(t, 1); faults != [2]string{} {
+		t.Error(faults)
+	}
+}
+
+func TestAStoppedImportThatGivesNewPositionsGivesNoAllClear(t *testing.T) {
+	const aheadOfTheClock = 2_000_000_000 // so its records cannot keep their positions
+	faults := importInTwoTries(t, aheadOfTheClock)
+	if faults[1] != "" {
+		t.Fatal(faults[1])
+	}
+	knownbug.Expect(t, "N3754", faults[0] == "", "%s", faults[0])
 }

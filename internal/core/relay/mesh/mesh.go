@@ -275,12 +275,14 @@ type siteFacts struct {
 	group  map[string]bool // the wards whose hubs this phone prefers; nil if it has no preference
 }
 
-// followRoster shuts out peers that have been revoked, stops showing records to those that may no longer read, and counts the wards again.
+// followRoster shuts out peers that have been revoked, stops showing records to those that may no longer read, and counts the
+// wards and the copies again.
 func (m *Mesh) followRoster() {
 	if len(m.links) == 0 || m.site.vector.Len() == m.cfg.Roster.Length() {
 		return
 	}
 	m.readRoster()
+	m.author.copied = m.author.copied.Union(m.copiedAmong(m.vouched())) // a phone that lost its roster kept its proofs
 	for _, l := range slices.Clone(m.links) {
 		switch peer, trusted := m.member(l.peer); {
 		case l.peer == 0:
