@@ -31,7 +31,7 @@ A time counts only if two clocks agreed on it. At first only phones could be the
 Two servers can still differ by minutes, so the wrong act can stand. That is why the loser is always listed, whichever it is.
 Where a mistake would let a thief in, the clocks are not enough. A phone or token escapes the revocation of its name only if its server knew of that, or it is later by both term and time, or by over five minutes.
 Terms follow the server's clock too, so for these the phones are a second witness: a revocation takes the later of its server's time and theirs, and an enrolment or a token the earlier. With no phone, each is moved by two minutes.
-On that evidence, a phone also escapes a revocation that only repeats one which its own server had ([N3603](bugs/N3603-earlier-revocation-kills-the-new-phone.md)). Within five minutes, whichever gives way to an unheard act is listed, unless it is later by both term and time.
+On that evidence, a phone also escapes a revocation that only repeats one which its own server had ([N3603](bugs/N3603-earlier-revocation-kills-the-new-phone.md)). Within five minutes, whichever gives way to an unheard act is listed. The exception is a revocation, where the phone is later by both term and time.
 
 Three acts are not simply the later word.
 
