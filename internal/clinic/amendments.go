@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic/blood"
+	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
 )
@@ -30,7 +32,9 @@ type Amendments struct {
 	wrong    map[event.ID]bool           // the records whose authors' clocks were wrong
 	replaced map[event.ID]record.History // the earlier versions of each FHIR dose
 	closed   map[event.ID]int64          // when each item was ended
-	versions int                         // the bytes in those
+	restated map[event.ID]bool           // the records whose care another record counts
+	ordered  map[event.ID]string         // the drug of each order
+	versions int                         // the bytes in the earlier versions
 	zone     *time.Location              // in which a date alone is read
 }
 
@@ -81,9 +85,10 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 
 func (a *Amendments) addFamily(s Site, f *family) error {
 	charts := map[person]*amended{}
+	a.restated, a.ordered = map[event.ID]bool{}, map[event.ID]string{}
 	for _, p := range f.people() {
 		charts[p] = &amended{key: p.Survivor, struck: p.Struck()}
-		if _, err := blood.Review(record.Site(s).NewInbox(event.Entity{}, nil), record.Knowledge{}, p.Of(record.KindTransfusion), nil); err != nil {
+		if _, err := blood.Review(record.Site(s).NewInbox(event.Entity{}, nil), p.Knowledge, p.Of(record.KindTransfusion), nil); err != nil {
 			return err
 		}
 		for _, r := range p.History {
@@ -91,6 +96,15 @@ func (a *Amendments) addFamily(s Site, f *family) error {
 				charts[p].struck[r.ID] = r.Struck
 			}
 			a.keepVersions(r)
+			if r.Restated {
+				a.restated[r.ID] = true
+			}
+			if r.Kind == record.KindOrder && !r.Stops() {
+				a.ordered[r.ID] = strings.Clone(drugs.DrugOf(r))
+			}
+		}
+		for _, id := range restatedVitals(p.History, charts[p].struck) {
+			a.restated[id] = true
 		}
 		for _, item := range p.Items() {
 			if item.Closer != nil {
@@ -141,7 +155,7 @@ func (a *Amendments) addChains(s Site, read record.Chains) {
 // Size is how many things it remembers.
 func (a *Amendments) Size() int {
 	const bytesEach = 60
-	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong) + len(a.closed) + a.versions/bytesEach
+	size := len(a.charts) + len(a.moved) + len(a.followed) + len(a.wrong) + len(a.closed) + len(a.restated) + len(a.ordered) + a.versions/bytesEach
 	for _, chart := range a.charts {
 		size += len(chart.struck) / len(a.charts) // merged keys share one
 	}
@@ -165,6 +179,7 @@ func (a *Amendments) Record(e *event.Entry) *record.Record {
 	r.Zone = a.zone
 	r.WrongClock = a.wrong[e.ID]
 	r.Replaced = a.replaced[e.ID]
+	r.Restated = a.restated[e.ID]
 	switch {
 	case len(a.moved)+len(a.followed) == 0:
 	case r.Movable():
@@ -176,6 +191,14 @@ func (a *Amendments) Record(e *event.Entry) *record.Record {
 	on.Key = cmp.Or(r.Refiled, on.Key)
 	r.Struck = a.charts[on] != nil && a.charts[on].struck[r.ID]
 	return r
+}
+
+// OrderedDrug gives the drug of a dose or a stop that names only its order, and is empty for any other record.
+func (a *Amendments) OrderedDrug(r *record.Record) string {
+	if r.Kind != record.KindDose && r.Kind != record.KindOrder || drugs.DrugOf(r) != "" {
+		return ""
+	}
+	return cmp.Or(a.ordered[drugs.OrderOf(r)], a.ordered[r.Ref("stop")])
 }
 
 // Closed gives when an item was ended, or zero if it is open.

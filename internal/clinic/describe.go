@@ -55,6 +55,9 @@ var wordings = map[string]record.Describer{
 func Describe(r *record.Record) (line phrase.Phrase) {
 	r.Closely(func() {
 		line = phrase.Join(" ", describe(cmp.Or(r.Referred(), r)), phrase.Bracketed(phrase.Label("referral.elsewhere", r.Field(record.FieldOriginSite))))
+		if r.Restated {
+			line = phrase.Join(" ", line, phrase.Bracketed(phrase.Say("record.restated")))
+		}
 	})
 	return line
 }

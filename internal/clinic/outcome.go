@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
@@ -17,7 +18,7 @@ type Outcome struct {
 	// Patients has, under each key, only who the patient is, where they are, and whether they have left.
 	Patients map[string]Summary
 	// Stays has each patient's, under the key that they keep.
-	Stays map[string][]*stays.Stay
+	Stays map[string][]StayOutcome
 	// InDoubt has, under the same key, the allergies that are on another's chart and may be theirs.
 	InDoubt map[string][]drugs.Allergy
 	Units   map[string]*blood.Unit
@@ -27,6 +28,20 @@ type Outcome struct {
 	MayHaveLapsed map[event.ID]bool
 	// CountsFor has the order of each dose that counts against one which it does not name.
 	CountsFor map[event.ID]event.ID
+}
+
+// A StayOutcome is a stay, with its complaint and its place as they last were.
+type StayOutcome struct {
+	*stays.Stay
+	Complaint string
+	Place     stays.Place
+}
+
+func (s Site) stayOutcomes(chart *stays.Chart) (each []StayOutcome) {
+	for i, place := range chart.Places(record.Site(s)) {
+		each = append(each, StayOutcome{chart.Stays[i], identity.Complaint(chart, chart.Stays[i]), place})
+	}
+	return each
 }
 
 // Outcome folds an entity's chart and those that must be read with it.
@@ -64,20 +79,20 @@ func (o *Outcome) addFamily(s Site, f *family) {
 				o.MayHaveLapsed[order.ID] = order.Open()
 			}
 		}
-		if left := p.stays.Last().Left; left != 0 && len(outlines[p].ToSort) > 0 {
+		if end := p.stays.Last().Discharge; end != nil && len(outlines[p].ToSort) > 0 {
 			for _, order := range list.Orders() {
-				o.MayHaveLapsed[order.ID] = order.Lapsed && order.Time > left
+				o.MayHaveLapsed[order.ID] = order.Lapsed && order.Time > end.At()
 			}
 		}
 		maps.Copy(o.CountsFor, list.Filed())
 	}
 	o.Patients = map[string]Summary{}
-	o.Stays = map[string][]*stays.Stay{}
+	o.Stays = map[string][]StayOutcome{}
 	o.InDoubt = map[string][]drugs.Allergy{}
 	for _, entity := range f.Chains {
 		o.Patients[entity.Key] = outlines[f.wearer(entity.Key)].under(entity.Key)
 		if o.Patients[entity.Key].MergedInto == "" {
-			o.Stays[entity.Key] = f.wearer(entity.Key).stays.Stays
+			o.Stays[entity.Key] = s.stayOutcomes(f.wearer(entity.Key).stays)
 			o.InDoubt[entity.Key] = f.wearer(entity.Key).allergiesInDoubt()
 		}
 	}

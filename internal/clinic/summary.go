@@ -162,7 +162,9 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 
 	sum.Stay = p.stays.Last().ID
 	sum.Stays = p.stays.Summaries()
-	sum.Discharged = p.stays.Last().Outcome
+	if end := p.stays.Last().LastKnown(); end != nil {
+		sum.Discharged = end.Outcome()
+	}
 	sum.Triage = p.stays.Triage(in)
 	sum.Whereabouts = p.stays.Whereabouts(in, len(sum.Rivals) > 0)
 	sum.ToSort = p.stays.ToSort(in, Describe)

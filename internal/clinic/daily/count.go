@@ -137,11 +137,13 @@ func (t *tally) addPatient(p *Patient) {
 			t.diagnoses[f.text] = true
 		}
 	}
-	first := true
+	first, listed := true, false
 	for _, f := range t.withoutRepeats(p.facts) {
-		if !t.has(f) {
+		lacksRegistration := f.source == doubt && f.text == unregistered // which both care and a bed may show
+		if !t.has(f) || lacksRegistration && listed {
 			continue
 		}
+		listed = listed || lacksRegistration
 		c := Counted{Key: p.Key, Name: p.Name, Band: p.band(t.day.date), Record: f.record, At: max(f.at, 0)}
 		t.addFact(p, f, c)
 		if first && c.Band == unknownAge && f.source != Bed && f.source != doubt {

@@ -26,6 +26,8 @@ const (
 	sharedBand    = "Two people may share this wristband"
 	disputed      = "Records disagree on whether or how they left"
 	unsorted      = "Care that is yet to be sorted into a stay"
+	diedLater     = "Died after leaving, with no new arrival"
+	notDischarged = "Referred, with no discharge and no care since"
 	oddOutcome    = "An outcome that no item counts"
 	oddTick       = "A tick that is not among the items"
 	oddTime       = "A time that was not understood"
@@ -106,18 +108,18 @@ func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 		if len(c.Rivals) > 0 {
 			p.doubt(arrival, sharedBand)
 		}
-	} else if arrival != nil {
+	} else if stay.Arrival.Origin() != "" {
+		p.addUnregistered(stay)
+		return
+	} else {
 		p.doubt(arrival, unregistered)
-		if stay.Arrival.Origin() != "" {
-			return
-		}
 	}
 	p.addDoubts(stay)
 	p.addTicks(ticks)
 	for _, r := range stay.Landmarks {
 		p.checkDate(r)
 	}
-	left := p.addDischarge(c, stay.Discharge)
+	left := p.addEnding(c, stay)
 	if r := stay.Admission(); r != nil {
 		p.add(r, fact{source: Admission})
 		p.add(r, fact{source: Bed, until: left})
@@ -125,17 +127,32 @@ func (p *Patient) addStay(c clinic.Case, stay *stays.Stay) {
 }
 
 // arrivalOf gives the record that dates a stay's arrival, and whether the patient was registered. A referral's file may come
-// without its patient, so such a stay goes by what this site has itself recorded, and has no arrival until then.
+// without its patient, so such a stay has no arrival until this site registers them.
 func arrivalOf(c clinic.Case, stay *stays.Stay) (arrival *record.Record, registered bool) {
 	if stay.Arrival.Origin() == "" {
 		return stay.Arrival, stay.Arrival != c.Stays[0].Arrival || len(stay.Landmarks.Of(record.KindRegister)) > 0
 	}
-	for _, r := range slices.Concat(stay.Landmarks.Of(record.KindRegister), stay.Landmarks) {
+	for _, r := range stay.Landmarks.Of(record.KindRegister) {
 		if r.Origin() == "" {
-			return r, r.Kind == record.KindRegister
+			return r, true
 		}
 	}
 	return nil, false
+}
+
+// addUnregistered lists a referred patient whom nobody here has registered, on each day that they had care or a bed here.
+func (p *Patient) addUnregistered(stay *stays.Stay) {
+	listed := map[string]bool{}
+	for _, r := range slices.Concat(stay.Landmarks, stay.Records) {
+		day := record.InZone(r.Began(), r.Zone).Format(time.DateOnly)
+		if r.Origin() == "" && !listed[day] && (stays.ShowsPresence(r) || slices.Contains(stay.Landmarks, r)) {
+			listed[day] = true
+			p.doubt(r, unregistered)
+		}
+	}
+	if r := stay.Admission(); r != nil && r.Origin() == "" {
+		p.facts = append(p.facts, fact{source: doubt, at: r.Began(), until: cmp.Or(stay.Left, math.MaxInt64), record: r.ID, text: unregistered})
+	}
 }
 
 // addDoubts lists the records that leave a stay's bounds in doubt, and of those only the first of each day.
@@ -153,22 +170,51 @@ func (p *Patient) addDoubts(stay *stays.Stay) {
 	}
 }
 
-// addDischarge gives when the patient left, which is never for one who is still on a board.
-func (p *Patient) addDischarge(c clinic.Case, r *record.Record) (left int64) {
-	if r == nil {
+// addEnding gives when the patient left, which is never for one who is still on a board.
+func (p *Patient) addEnding(c clinic.Case, stay *stays.Stay) (left int64) {
+	d := stay.Ending
+	if d == nil {
+		p.checkReferral(stay)
 		return math.MaxInt64
 	}
-	outcome := slices.Index(outcomes, Source(strings.ToLower(stays.OutcomeOf(r))))
+	outcome := slices.Index(outcomes, Source(strings.ToLower(d.Outcome())))
 	switch {
-	case slices.ContainsFunc(c.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertPlace && slices.Contains(a.Events, r.ID) }):
+	case slices.ContainsFunc(c.Alerts, func(a record.Alert) bool { return a.Kind == record.AlertPlace && slices.Contains(a.Events, d.Told.ID) }):
 	case outcome < 0:
-		p.doubt(r, oddOutcome)
-		p.addTicks(stays.TicksOf(r))
+		p.doubt(d.Dated, oddOutcome)
+		p.addTicksOf(d)
 	default:
-		p.add(r, fact{source: outcomes[outcome], with: codesOf(stays.TicksOf(r))})
-		p.addTicks(stays.TicksOf(r))
+		p.add(d.Dated, fact{source: outcomes[outcome], with: codesOf(d.Ticks)})
+		p.addTicksOf(d)
 	}
-	return r.At()
+	if death := stay.LaterDeath; death != nil {
+		p.doubt(death.Dated, diedLater)
+		p.addTicksOf(death)
+	}
+	return stay.Left
+}
+
+// checkReferral lists the patient of an open stay from the day of a referral that no care has followed, since they may have gone.
+func (p *Patient) checkReferral(stay *stays.Stay) {
+	referrals := stay.Records.Of(record.KindReferral)
+	if len(referrals) == 0 {
+		return
+	}
+	last := slices.MaxFunc(referrals, record.ByTimeOfCare)
+	caredFor := func(r *record.Record) bool {
+		return stays.ShowsPresence(r) && r.CareTime() > last.CareTime()+record.CloseCare.Milliseconds()
+	}
+	if !slices.ContainsFunc(stay.Records, caredFor) {
+		p.facts = append(p.facts, fact{source: doubt, at: last.At(), until: math.MaxInt64, record: last.ID, text: notDischarged})
+	}
+}
+
+// addTicksOf counts a departure's ticks on its day, whenever they were added.
+func (p *Patient) addTicksOf(d *stays.Ending) {
+	codes := codesOf(d.Ticks)
+	for _, code := range codes {
+		p.add(d.Dated, fact{source: tick, text: code, with: codes})
+	}
 }
 
 func (p *Patient) addTicks(ticks []stays.Tick) {

@@ -37,7 +37,7 @@ func (p *Person) Details(chart *stays.Chart) (id Identity) {
 			id.Age = ""
 		}
 	}
-	id.Complaint = complaint(chart)
+	id.Complaint = Complaint(chart, chart.Last())
 	return id
 }
 
@@ -72,11 +72,11 @@ func (p *Person) registrations(chart *stays.Chart) record.History {
 
 func complaintOf(r *record.Record) string { return r.Field("complaint") }
 
-// complaint is this stay's. Two merged charts' are both shown, the later first, until someone who has seen both gives one.
-func complaint(chart *stays.Chart) string {
+// Complaint gives a stay's. Two merged charts' are both shown, the later first, until someone who has seen both gives one.
+func Complaint(chart *stays.Chart, stay *stays.Stay) string {
 	var standing record.History
 	met := map[string]bool{}
-	for _, r := range slices.Backward(chart.Last().Ticking.Of(record.KindRegister)) {
+	for _, r := range slices.Backward(stay.Ticking.Of(record.KindRegister)) {
 		if met[r.Band()] || complaintOf(r) == "" && !r.Clears("complaint") {
 			continue
 		}

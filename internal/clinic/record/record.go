@@ -59,7 +59,7 @@ type Record struct {
 	odd         oddFields
 	translation translation
 	index       *fieldIndex // while it is read Closely
-	Restated    bool        `json:"-"` // another record gives the volume of the same transfusion
+	Restated    bool        `json:"-"` // another record counts for the same transfusion, or the same reading
 	Refiled     string      `json:"-"` // the patient that a split gave it to
 	keyed       string      // its band, once worked out
 	tied        [2]string   // the bands of a merge, once worked out

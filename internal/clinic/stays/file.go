@@ -22,7 +22,8 @@ func File(h record.History, k record.Knowledge) *Chart {
 		backdatedAdmission: map[*record.Record]*record.Record{}, gainsaid: map[*record.Record]bool{},
 	}
 	deaths := slices.DeleteFunc(h.Of(record.KindDischarge), func(r *record.Record) bool { return !Died(r) })
-	c.Death = k.InCareOrder(deaths).Last()
+	deaths = k.InCareOrder(deaths)
+	c.Death = deaths.Last()
 
 	c.isSettled = c.settled()
 	periods := c.divide()
@@ -59,6 +60,9 @@ func File(h record.History, k record.Knowledge) *Chart {
 		c.restateDischarge(s)
 		c.doubtStraddled(s, discharges)
 		c.summarise(s)
+		if s.Discharge != nil {
+			c.end(s, deaths)
+		}
 		if s != c.Last() {
 			for _, r := range s.Records {
 				c.stayOf[r] = s
@@ -237,6 +241,9 @@ func (c *Chart) join(periods []*Stay) {
 			// Whichever stay the earlier records were of, the patient has left since.
 			period.unfiled = slices.DeleteFunc(period.unfiled, func(r *record.Record) bool { return c.Death != nil || !c.mayBeReturn(r, end) })
 		}
+		if end := period.Discharge; end != nil && !Died(end) {
+			period.leavings = record.History{end}
+		}
 		if isStay {
 			c.Stays = append(c.Stays, period)
 			continue
@@ -244,10 +251,12 @@ func (c *Chart) join(periods []*Stay) {
 		last := c.Last()
 		if period.Discharge != nil {
 			// A second discharge whose author had not seen the first may have ended a stay whose arrival is not recorded.
-			if !c.IsAbout(period.Discharge, last.Discharge.Band()) || c.Unaware(period.Discharge, last.Discharge) {
+			unaware := c.Unaware(period.Discharge, last.Discharge) && (len(period.Doubtful) > 0 || !repeatsLeaving(period.Discharge, last.Discharge))
+			if !c.IsAbout(period.Discharge, last.Discharge.Band()) || unaware {
 				last.Doubtful = append(last.Doubtful, period.Discharge)
 			}
 			last.Discharge = period.Discharge
+			last.leavings = append(last.leavings, period.leavings...)
 			last.unfiled = nil
 		}
 		last.unfiled = append(last.unfiled, period.unfiled...)
@@ -259,19 +268,24 @@ func (c *Chart) join(periods []*Stay) {
 // restateDischarge lets a later discharge in an ended stay change how that ended. If it is dated before some of the stay's
 // care, or names a record of another stay, it may instead have ended a stay of its own.
 func (c *Chart) restateDischarge(s *Stay) {
-	if s.Discharge == nil || Died(s.Discharge) {
+	if len(s.leavings) == 0 {
 		return
 	}
+	died := Died(s.Discharge)
 	care := record.Tail(append(s.Records.Of(record.KindTriage, record.KindMove), record.Tail(s.arrivals, max(len(s.arrivals)-1, 0))...), record.LeastReach)
 	for _, r := range s.Records.Of(record.KindDischarge) {
-		if _, bounds := c.bounds[r]; bounds || isPlan(r) || Died(r) || !c.knew(r, s.Discharge) {
+		if _, bounds := c.bounds[r]; bounds || isPlan(r) || Died(r) || c.followsDeath(r) && died || !c.knew(r, s.leavings.Last()) {
 			continue
 		}
 		careFollows := slices.ContainsFunc(care, func(later *record.Record) bool { return c.after(later, r) })
-		if named := c.names.named(r); careFollows || named != nil && !slices.Contains(s.Records, named) {
+		if named := c.names.named(r); !died && (careFollows || named != nil && !slices.Contains(s.Records, named)) {
 			s.Doubtful = append(s.Doubtful, r)
 		}
-		if !careFollows {
+		if careFollows {
+			continue
+		}
+		s.leavings = append(s.leavings, r)
+		if !died {
 			s.Discharge = r
 		}
 	}

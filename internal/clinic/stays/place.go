@@ -43,10 +43,11 @@ func (p Place) Then(next Place) Place {
 // A journey is where a patient is, and the last place that they had in a ward with a phone. While they are somewhere
 // with none, such as a theatre or a mistyped ward, that ward's board and bed stay theirs.
 type journey struct {
-	now, home Place
-	staffed   func(ward string) bool
-	arrival   *record.Record // it put the patient in their ward
-	left      []Departure
+	lastOfStay []Place // where each stay so far left the patient
+	now, home  Place
+	staffed    func(ward string) bool
+	arrival    *record.Record // it put the patient in their ward
+	left       []Departure
 }
 
 // A Departure is a patient's leaving a ward, which is empty if they were in none.

@@ -92,6 +92,9 @@ func reading(p *clinic.Patient) string {
 	for _, stay := range p.Stays {
 		parts = append(parts, cmp.Or(stay.Outcome, "open"))
 	}
+	if p.LastStay.LaterDeath != nil {
+		parts = append(parts, "then", p.Discharged)
+	}
 	if p.Triage.Category != "" {
 		parts = append(parts, p.Triage.Category)
 	}
@@ -170,7 +173,8 @@ func TestTheRuleOfStays(t *testing.T) {
 		// Nothing follows a death.
 		"admit died readmit":           "died !death",
 		"admit died dose=1":            "died",
-		"admit home days died":         "died",
+		"admit home died":              "died",
+		"admit home days died":         "home then died",
 		"admit home days readmit died": "home died",
 	} {
 		if got := reading(fold(t, tell(story))); got != want {

@@ -29,6 +29,9 @@ type Stay struct {
 	Arrival *record.Record
 	// Discharge is the death, or else the last discharge, that ended the stay. It is nil while the stay lasts.
 	Discharge *record.Record
+	// Ending is when and how the patient left, by all the records of that. It is nil while the stay lasts.
+	// LaterDeath is their death, if that came afterwards with no new arrival.
+	Ending, LaterDeath *Ending
 	// Records are those that stand, in history order.
 	Records record.History
 	// Landmarks are its registrations, moves, operations and discharges, in order of care.
@@ -39,6 +42,7 @@ type Stay struct {
 	Doubtful record.History
 
 	arrivals       record.History // several if more than one person admitted the patient
+	leavings       record.History // the discharges that ended it or restate that, without any death
 	firstFiled     *record.Record // the earliest care since the last discharge that staff have put in it, or nil
 	mayBePaperwork bool
 	unfiled        record.History // the records that may belong to the stay before it or, if it has ended, to a new one
@@ -65,6 +69,9 @@ func (s *Stay) Admission() *record.Record {
 	}
 	return nil
 }
+
+// ShowsPresence reports whether a record is of care that needs the patient to be here.
+func ShowsPresence(r *record.Record) bool { return showsPresence(r) }
 
 // A Chart is one patient's records, filed into stays.
 type Chart struct {
@@ -156,9 +163,4 @@ func (c *Chart) summarise(s *Stay) {
 	}
 	s.Unconfirmed = len(s.Doubtful) > 0
 	s.Arrived = s.Arrival.At()
-	if s.Discharge != nil {
-		s.Left = s.Discharge.At()
-		s.Outcome = OutcomeOf(s.Discharge)
-		s.To = s.Discharge.Field("to")
-	}
 }

@@ -82,9 +82,13 @@ func (c *Chart) journey(site record.Site) journey {
 				j.to(PlaceOf(r), r)
 			}
 		}
+		j.lastOfStay = append(j.lastOfStay, j.now)
 	}
 	return j
 }
+
+// Places gives where the patient last was in each stay.
+func (c *Chart) Places(site record.Site) []Place { return c.journey(site).lastOfStay }
 
 // firstRecord gives the record whose author's ward has the patient until another is named. It is one that every reader
 // keeps, which after a split may not be the chart's very first.

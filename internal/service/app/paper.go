@@ -40,7 +40,7 @@ type Dated struct {
 	By   phrase.Phrase `json:"by"`
 }
 
-// A Course is the doses of one drug that were given.
+// A Course is the doses of one drug that were given. Doses and First are of those given here, and Last may be a referring site's.
 type Course struct {
 	Doses int   `json:"doses"`
 	First int64 `json:"first"`
@@ -54,16 +54,20 @@ func (a *App) paper(key string) Paper {
 	paper.Arrived = patient.LastStay.Arrived
 	if discharge := patient.LastStay.Discharge; discharge != nil {
 		paper.Discharge = &a.dated(discharge)[0]
+		paper.Discharge.At = patient.LastStay.LastKnown().At()
 		paper.Orders = append(paper.Orders, a.openAtDischarge(*patient, discharge.ID)...)
 	}
 	referred := map[string][]*record.Record{} // the care at the sites that the patient came from, by kind
 	for _, r := range patient.LastStay.Records.Of(record.KindReferred) {
 		referred[r.Field("kind")] = append(referred[r.Field("kind")], r)
 	}
-	paper.Operations = a.dated(inOrderOfCare(append(referred[record.KindSurgery], patient.Surgeries...))...)
-	paper.Blood = a.dated(inOrderOfCare(append(referred[record.KindTransfusion], patient.Transfusions...))...)
-	paper.XRays = a.dated(inOrderOfCare(slices.Concat(referred[record.KindXRay], append(patient.AwaitedResults(), patient.LastStay.Records...).Of(record.KindXRay)))...)
-	notes := inOrderOfCare(append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
+	k := record.NewKnowledge(patient.Timeline)
+	operations := inOrderOfCare(k, append(referred[record.KindSurgery], patient.Surgeries...))
+	slices.SortStableFunc(operations, func(a, b *record.Record) int { return cmp.Compare(clinic.CareBegan(a), clinic.CareBegan(b)) })
+	paper.Operations = a.dated(operations...)
+	paper.Blood = a.dated(inOrderOfCare(k, append(referred[record.KindTransfusion], patient.Transfusions...))...)
+	paper.XRays = a.dated(inOrderOfCare(k, slices.Concat(referred[record.KindXRay], append(patient.AwaitedResults(), patient.LastStay.Records...).Of(record.KindXRay)))...)
+	notes := inOrderOfCare(k, append(referred[record.KindNote], patient.LastStay.Records.Of(record.KindNote)...))
 	paper.EarlierNotes = max(0, len(notes)-notesOnPaper)
 	paper.Notes = a.dated(notes[paper.EarlierNotes:]...)
 	paper.Answered, _ = a.answeredIn(patient, 1)
@@ -78,7 +82,10 @@ func (a *App) paper(key string) Paper {
 			continue
 		}
 		last := given.Doses[len(given.Doses)-1]
-		course := Course{Doses: len(given.Doses), First: drugs.At(given.Doses[0]), Last: a.dated(last)[0]}
+		course := Course{Last: a.dated(last)[0]}
+		if here := slices.DeleteFunc(given.Doses, func(r *record.Record) bool { return r.Origin() != "" }); len(here) > 0 {
+			course.Doses, course.First = len(here), drugs.At(here[0])
+		}
 		if drugs.DrugOf(last) == "" && given.Drug != "" {
 			course.Last.Text += " " + phrase.Bracketed(given.Drug)
 		}
@@ -95,7 +102,7 @@ func (a *App) paper(key string) Paper {
 func (a *App) dated(records ...*record.Record) []Dated {
 	lines := []Dated{}
 	for _, r := range a.site().Describe(records) {
-		lines = append(lines, Dated{At: drugs.At(r), Text: r.Text, By: cmp.Or(r.Signature(), phrase.Plain(r.Author))})
+		lines = append(lines, Dated{At: clinic.CareBegan(r), Text: r.Text, By: cmp.Or(r.Signature(), phrase.Plain(r.Author))})
 	}
 	return lines
 }
@@ -106,6 +113,17 @@ func (a *App) openAtDischarge(p clinic.Patient, discharge event.ID) []drugs.Orde
 	return slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.LapsedAt(discharge) || p.Discharged == stays.OutcomeDied })
 }
 
-func inOrderOfCare(records []*record.Record) []*record.Record {
-	return slices.SortedStableFunc(slices.Values(records), func(a, b *record.Record) int { return cmp.Compare(a.At(), b.At()) })
+// inOrderOfCare orders this site's records as the chart does. Referred ones go among them by their times alone, since
+// whoever took them in wrote them all at once.
+func inOrderOfCare(k record.Knowledge, records record.History) (ordered record.History) {
+	referred := slices.DeleteFunc(slices.Clone(records), func(r *record.Record) bool { return r.Origin() == "" })
+	own := slices.DeleteFunc(slices.Clone(records), func(r *record.Record) bool { return r.Origin() != "" })
+	slices.SortStableFunc(referred, func(a, b *record.Record) int { return cmp.Compare(a.At(), b.At()) })
+	for _, r := range k.InCareOrder(own) {
+		for len(referred) > 0 && referred[0].At() <= r.At() {
+			ordered, referred = append(ordered, referred[0]), referred[1:]
+		}
+		ordered = append(ordered, r)
+	}
+	return append(ordered, referred...)
 }

@@ -24,7 +24,7 @@ type Photo struct {
 // photos gives those of a timeline that stand, newest first.
 func photos(timeline []*record.Record) []Photo {
 	all := []Photo{}
-	for _, r := range slices.Backward(inOrderOfCare(record.History(timeline).Of(record.KindPhoto))) {
+	for _, r := range slices.Backward(inOrderOfCare(record.NewKnowledge(timeline), record.History(timeline).Of(record.KindPhoto))) {
 		if key := r.Picture().Key; key != "" {
 			size, _ := r.Number("bytes")
 			all = append(all, Photo{Picture: key, Text: r.Field("text"), At: r.At(), Bytes: size})

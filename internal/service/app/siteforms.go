@@ -48,7 +48,8 @@ func (a *App) answersOf(q Query) Answers {
 func (a *App) answeredIn(p *clinic.Patient, mostColumns int) (all []Answered, earlier int) {
 	all = []Answered{}
 	columns := map[string]int{}
-	for _, r := range slices.Backward(inOrderOfCare(p.LastStay.Records.Of(record.KindForm, record.KindFormColumn, record.KindReferred))) {
+	k := record.NewKnowledge(a.open.patient.Timeline) // p may have only the last lines
+	for _, r := range slices.Backward(inOrderOfCare(k, p.LastStay.Records.Of(record.KindForm, record.KindFormColumn, record.KindReferred))) {
 		own := cmp.Or(r.Referred(), r)
 		switch form := own.Field("form"); {
 		case !own.Answered():

@@ -24,7 +24,7 @@ func (to items) addPeriod(chains []event.Entity, charts []clinic.Case, omitted b
 	var first, last int64 = math.MaxInt64, math.MinInt64
 	for _, c := range charts {
 		for _, r := range c.Timeline {
-			at := timeOf(r)
+			at := clinic.CareBegan(r)
 			first, last = min(first, at), max(last, at)
 		}
 	}

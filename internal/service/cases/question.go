@@ -112,19 +112,11 @@ func (f filter) matches(site clinic.Site, timeline []*record.Record) (records []
 		}
 	}
 	for _, r := range timeline {
-		if !r.Struck && !r.Missing && f.fitsDrug(r, ordered) && timeOf(r) >= f.from && timeOf(r) < f.to && f.fitsCarer(site, r) {
+		if !r.Struck && !r.Missing && f.fitsDrug(r, ordered) && clinic.CareBegan(r) >= f.from && clinic.CareBegan(r) < f.to && f.fitsCarer(site, r) {
 			records = append(records, r)
 		}
 	}
 	return records
-}
-
-// timeOf is when a record's care began, by the chart's rules.
-func timeOf(r *record.Record) int64 {
-	if r.Kind == record.KindSurgery {
-		return r.Began()
-	}
-	return drugs.At(r)
 }
 
 // fitsDrug takes a dose or a stop that names only its order to be of that order's drug.
@@ -160,7 +152,7 @@ func remembered(known map[string]bool, text, asked string, names func(text, aske
 // foundOf keeps none of the chart's memory.
 func foundOf(site clinic.Site, r *record.Record, c clinic.Case) Found {
 	return Found{
-		ID: r.ID, Kind: r.Kind, At: timeOf(r), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(record.UnitType),
+		ID: r.ID, Kind: r.Kind, At: clinic.CareBegan(r), Patient: c.Key, Name: strings.Clone(cmp.Or(c.Name, c.Alias)), Unit: r.Key(record.UnitType),
 		Text: shortened(english.Of(clinic.Describe(r))), By: shortened(r.Field("by")), Recorder: shortened(r.Field("recorder")), Author: site.Author(r.ID),
 	}
 }

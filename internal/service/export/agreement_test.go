@@ -158,7 +158,7 @@ func (d drawn) checkFHIR() {
 	}
 }
 
-// checkReport counts each death once over all the days, and has nobody in a bed who has left.
+// checkReport counts each death once over all the days, or lists it once if the patient had left, and has nobody in a bed who has left.
 func (d drawn) checkReport() {
 	digests := map[string]*daily.Patient{}
 	for key := range d.charts {
@@ -175,6 +175,13 @@ func (d drawn) checkReport() {
 		last = daily.Count(items, day, maps.Values(digests))
 		for _, counted := range last.Rows[0].Patients {
 			deaths[counted.Key]++
+		}
+		for _, row := range last.Uncounted {
+			for _, listed := range row.Patients {
+				if p := d.charts[listed.Key]; strings.HasPrefix(row.Label, "Died after leaving") && p.LastStay.Outcome != stays.OutcomeDied {
+					deaths[listed.Key]++
+				}
+			}
 		}
 	}
 	beds := map[string]int{}

@@ -45,15 +45,15 @@ func requestStatus(r *record.Record, chart *notes) string {
 	}
 }
 
-func medication(r *record.Record) member {
-	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(drugs.DrugOf(r)), "not stated"))}
+func medication(r *record.Record, chart *notes) member {
+	return member{"medicationCodeableConcept", concept(cmp.Or(cleaned(drugs.DrugOf(r)), cleaned(chart.OrderedDrug(r)), "not stated"))}
 }
 
 func order(r *record.Record, chart *notes) object {
 	o := drugs.ReadOrder(r)
 	o.EndsAt = cmp.Or(chart.ends[r.ID], o.EndsAt)
 	return resource("MedicationRequest", r.ID.String(), object{
-		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r),
+		status(r, requestStatus(r, chart)), chart.subject(r), note(r), medication(r, chart),
 		{"intent", cmp.Or(drugs.IntentOf(r), "order")},
 		{"doNotPerform", when(r.Field("doNotPerform") == "true", true)},
 		{"authoredOn", instant(o.Time)},
@@ -71,7 +71,7 @@ func dose(r *record.Record, chart *notes) object {
 	order := cmp.Or(chart.countsFor[r.ID], drugs.OrderOf(r))
 	_, known := chart.orders[order]
 	return resource("MedicationAdministration", r.ID.String(), object{
-		status(r, standing), chart.subject(r), note(r), medication(r),
+		status(r, standing), chart.subject(r), note(r), medication(r, chart),
 		{"statusReason", list{concept(reason)}},
 		{"effectiveDateTime", instant(drugs.At(r))},
 		{"performer", list{object{{"actor", display(r.Field("by"))}}}},

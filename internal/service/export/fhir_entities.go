@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -104,7 +105,7 @@ func patient(p clinic.Summary, replaces []string) object {
 	}
 	return resource("Patient", keyID(p.Key), object{
 		{"identifier", list{object{{"system", ownSystem + record.PatientType}, {"value", p.Key}}}},
-		{"active", p.MergedInto == ""},
+		{"active", p.MergedInto == "" && !p.Withdrawn},
 		{"name", list{
 			concept(p.Name),
 			when(p.Alias != "", object{{"use", "temp"}, {"text", p.Alias}}),
@@ -124,7 +125,7 @@ func isDate(text string) bool {
 }
 
 // encounters gives one for each stay. The first has the patient's own id, and the last says how they are now.
-func encounters(p clinic.Summary, each []*stays.Stay) (all []object) {
+func encounters(p clinic.Summary, each []clinic.StayOutcome) (all []object) {
 	if len(each) == 0 {
 		return []object{encounter(keyID(p.Key), p, stayStatus(p), nil)}
 	}
@@ -135,15 +136,16 @@ func encounters(p clinic.Summary, each []*stays.Stay) (all []object) {
 		}
 		then := p
 		if i < len(each)-1 {
-			then = clinic.Summary{Key: p.Key, Discharged: stays.OutcomeOf(stay.Discharge)}
-			then.Complaint = stay.Arrival.Field("complaint")
+			then = clinic.Summary{Key: p.Key}
+			then.Complaint, then.Place = stay.Complaint, stay.Place
 		}
+		then.Discharged = stay.Outcome
 		status := stayStatus(then)
 		if status == "finished" && (stay.Unconfirmed && then.InCare() || mayBeAnother(then)) { // the boards still have the patient
 			status, then.Discharged = "unknown", ""
 		}
 		doubt := when(stay.Unconfirmed, object{{"url", ownSystem + "unconfirmed"}, {"valueBoolean", true}})
-		all = append(all, append(encounter(id, then, status, stayPeriod(stay, then.Discharged != "")), member{"extension", list{doubt}}))
+		all = append(all, append(encounter(id, then, status, stayPeriod(stay.Stay, then.Discharged != "")), member{"extension", list{doubt}}))
 	}
 	return all
 }
@@ -157,7 +159,7 @@ func stayPeriod(stay *stays.Stay, over bool) object {
 	if !over || stay.Discharge == nil {
 		return object{{"start", instant(start)}}
 	}
-	return object{{"start", instant(start)}, {"end", instant(max(start, stay.Discharge.At()))}}
+	return object{{"start", instant(start)}, {"end", instant(max(start, stay.Left))}}
 }
 
 func stayStatus(p clinic.Summary) string {
@@ -179,9 +181,17 @@ func encounter(id string, p clinic.Summary, status string, period object) object
 		{"subject", reference("Patient", p.Key)},
 		{"period", period},
 		{"reasonCode", list{concept(p.Complaint)}},
-		{"location", list{when(p.Place.Ward != "", object{{"location", display("Ward " + p.Place.Ward)}})}},
+		{"location", list{when(p.Place.Ward != "", object{{"location", display(wardName(p.Place.Ward))}})}},
 		{"hospitalization", object{{"dischargeDisposition", concept(p.Discharged)}}},
 	})
+}
+
+// wardName says Ward once, whether or not staff typed it.
+func wardName(ward string) string {
+	if strings.HasPrefix(words.Fold(ward), "ward") {
+		return ward
+	}
+	return "Ward " + ward
 }
 
 func product(u *blood.Unit, now int64) object {

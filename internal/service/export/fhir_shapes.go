@@ -42,10 +42,11 @@ func shaped(r *record.Record, d *kinds.Descriptor, chart *notes, units []string)
 	}, elements(r, d)))}
 }
 
-// hasItsShape is false of an addendum, which would count as a second operation, and of a record that only ends an item.
+// hasItsShape is false of an addendum, which would count as a second operation, of a record whose care another
+// one counts, and of one that only ends an item.
 func hasItsShape(r *record.Record) bool {
 	d := r.Descriptor()
-	return (d.Field("addendum_to") == nil || !r.IsAddendum()) && (d.List == nil || r.IsItem())
+	return !r.Restated && (d.Field("addendum_to") == nil || !r.IsAddendum()) && (d.List == nil || r.IsItem())
 }
 
 func categoryOf(d *kinds.Descriptor) member {

@@ -123,9 +123,9 @@ func patientCells(c clinic.Case, standing string) []string {
 	}
 	if len(c.Stays) > 0 {
 		arrived = instant(c.Stays[0].Arrived)
-		if last := c.Stays[len(c.Stays)-1].Discharge; last != nil && c.Discharged != "" {
+		if last := c.Stays[len(c.Stays)-1].LastKnown(); last != nil && c.Discharged != "" {
 			discharged = instant(last.At())
-			to = last.Field("to")
+			to = last.To
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(c.Keys), func(key string) bool { return key == c.Key })

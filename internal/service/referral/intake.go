@@ -91,7 +91,7 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 	if record.InFuture(c.Cover.Made, to.Now) {
 		in.ahead = c.Cover.Made - to.Now
 	}
-	in.dead = in.chart.Discharged == stays.OutcomeDied && !c.showsLifeAfter(in.chart.Stays[len(in.chart.Stays)-1].Left)
+	in.dead = in.chart.Discharged == stays.OutcomeDied && !c.showsLifeAfter(in.chart.LastStay.Discharge.At())
 	in.behind = c.slowBy(in.site, to.Now)
 	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")),
 		phrase.When((!in.newest || in.dead) && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."),

@@ -1,0 +1,81 @@
+package stays
+
+import (
+	"cmp"
+	"slices"
+
+	"lifeboat/internal/clinic/record"
+)
+
+// An Ending is when and how a patient left, or died. Several records may tell of one: paperwork adds to it, and two
+// nurses may each record it.
+type Ending struct {
+	// Dated is the record that gives its time, and Told the one that gives its outcome.
+	Dated, Told *record.Record
+	// To is where the patient went.
+	To string
+	// Ticks are those of every record that agrees on the outcome.
+	Ticks []Tick
+}
+
+// At is the departure's time, in Unix milliseconds.
+func (d *Ending) At() int64 { return d.Dated.At() }
+
+// Outcome is how the patient left.
+func (d *Ending) Outcome() string { return OutcomeOf(d.Told) }
+
+// LastKnown is the last that a stay tells of its patient: their death, even after they left, or else their departure.
+// It is nil while the stay lasts.
+func (s *Stay) LastKnown() *Ending { return cmp.Or(s.LaterDeath, s.Ending) }
+
+// end works out how a stay that has ended did so. It is given the chart's deaths, in order of care.
+func (c *Chart) end(s *Stay, deaths record.History) {
+	s.Ending = c.endingOf(s.leavings)
+	if Died(s.Discharge) {
+		if death := c.endingOf(deaths); s.Ending != nil && c.diedAfter(death, s.Ending) {
+			s.LaterDeath = death
+		} else {
+			s.Ending = death
+		}
+	}
+	s.Left, s.Outcome, s.To = s.Ending.At(), s.Ending.Outcome(), s.Ending.To
+}
+
+// endingOf reads the records of one departure, of which the last gives the outcome. The earliest gives the time,
+// unless one whose author knew of it states another. It is nil if there are none.
+func (c *Chart) endingOf(records record.History) *Ending {
+	if len(records) == 0 {
+		return nil
+	}
+	d := &Ending{Dated: records[0], Told: records.Last()}
+	ticked := map[string]bool{}
+	for _, r := range records {
+		if !r.Untimed() && c.knew(r, d.Dated) {
+			d.Dated = r
+		}
+		if OutcomeOf(r) != d.Outcome() {
+			continue
+		}
+		d.To = cmp.Or(r.Field("to"), d.To)
+		added := slices.DeleteFunc(TicksOf(r), func(t Tick) bool { return ticked[t.Code()] })
+		for _, tick := range added {
+			ticked[tick.Code()] = true
+		}
+		d.Ticks = append(d.Ticks, added...)
+	}
+	return d
+}
+
+// diedAfter reports whether a death came after the patient had left. One that is recorded straight after the discharge,
+// with no time, mends that. And whoever had not heard of the discharge had the patient here.
+func (c *Chart) diedAfter(death, left *Ending) bool {
+	mends := death.Dated.Untimed() && death.At()-left.At() <= record.CloseCare.Milliseconds()
+	return death.At() > left.At() && !mends && c.knew(death.Dated, left.Dated)
+}
+
+// repeatsLeaving reports whether two discharges tell of one departure, though neither author knew of the other's:
+// they agree on the outcome, and are too close for a stay to have come between them.
+func repeatsLeaving(r, earlier *record.Record) bool {
+	apart := r.CareTime() - earlier.CareTime()
+	return OutcomeOf(r) == OutcomeOf(earlier) && max(apart, -apart) <= atTheDoor.Milliseconds() && !r.OrderInDoubt() && !earlier.OrderInDoubt()
+}
