@@ -54,8 +54,9 @@ var wordings = map[string]record.Describer{
 // Describe puts the record in one line of plain text.
 func Describe(r *record.Record) (line phrase.Phrase) {
 	r.Closely(func() {
-		line = phrase.Join(" ", describe(cmp.Or(r.Referred(), r)), phrase.Bracketed(phrase.Label("referral.elsewhere", r.Field(record.FieldOriginSite))))
-		if r.Restated {
+		care := cmp.Or(r.Referred(), r)
+		line = phrase.Join(" ", describe(care), phrase.Bracketed(phrase.Label("referral.elsewhere", r.Field(record.FieldOriginSite))))
+		if r.Restated || care != r && care.Field(record.FieldRestated) == "true" {
 			line = phrase.Join(" ", line, phrase.Bracketed(phrase.Say("record.restated")))
 		}
 	})

@@ -30,6 +30,7 @@ const (
 	FieldBehind     = "clock_behind"      // on a cover, the milliseconds by which its sender's clock had been slow
 	FieldMayBe      = "may_be"            // on a cover or a task, the wristbands of other charts that may be its patient's
 	FieldBalanced   = "referred_balanced" // true inside a transfusion or an operation that was in its site's fluid balance
+	FieldRestated   = "referred_restated" // true inside a transfusion that another record counts for
 	FieldFirst      = "referred_first"    // true on an arrival or a merge that was written on an empty chart
 )
 

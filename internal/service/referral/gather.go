@@ -226,6 +226,9 @@ func (g *gatherer) historyLine(r *record.Record) Line {
 	if r.Kind == record.KindTransfusion {
 		line.Body = g.withHazards(r)
 	}
+	if r.Restated {
+		line.Body = withField(line.Body, record.FieldRestated, true)
+	}
 	if g.balanced[r.ID] && r.Kind != record.KindReferred {
 		line.Body = withField(line.Body, record.FieldBalanced, true)
 	}
