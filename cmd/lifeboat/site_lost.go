@@ -146,6 +146,9 @@ func (g *lossGuide) guide(ctx context.Context) error {
 	case g.cancel:
 		return confirm(g.cmd, g.takeBack(ctx), cancelled)
 	case g.repeats:
+		if err := g.choice.KeepsSurvivors(state); err != nil {
+			return err
+		}
 		tell(g.cmd, "This server has taken a lost site's place already, and nothing more was revoked. After another raid, give --at with its date and time.")
 		return g.report(ctx)
 	case state.Stage != folder.Gathering:

@@ -9,3 +9,5 @@
 **Test.** `TestTheSameLineAgainGivesTheReportAndRevokesNoNewPhone` and `TestAChoiceRepeatsAFinishedRecoveryUnlessItIsOfALaterRaid`.
 
 **Cost.** A second raid cannot be dated before the first one's recovery. One at the same time of day, with the same survivors, needs its date.
+
+**What the fix broke.** Its first form kept the survivors' names in the folder's `site-lost` file, which is not encrypted. `TestNoCommandLeavesASecretInAFile` found that. A hash would not hide a name, and one under the kit's key would end with a change of kit. The folder now gives only their number, and the running server checks the names (`TestARepeatedChoiceIsRefusedIfItLeavesOutASurvivor`).

@@ -183,7 +183,7 @@ func TakeLossStep(ctx context.Context, host *serverhost.Host, k *kit.Kit, step L
 }
 
 func choose(ctx context.Context, host *serverhost.Host, step LossStep) (SiteLoss, error) {
-	loss := folder.SiteLoss{Stage: folder.Gathering, WasMirror: host.SiteLoss().WasMirror, At: step.At, Phones: step.Phones}
+	loss := folder.SiteLoss{Stage: folder.Gathering, WasMirror: host.SiteLoss().WasMirror, At: step.At}
 	if host.SiteLoss().Stage == folder.Gathering {
 		return SiteLoss{}, errors.New("the survivors have been named already; finish that first, and then revoke any other device")
 	}
@@ -234,19 +234,30 @@ func errCovered(loss folder.SiteLoss) error {
 	return fmt.Errorf("the last raid's survivors were named at %s, so nothing was revoked; give a later time for another raid, or revoke any other device by its name", chosen)
 }
 
-// Repeats reports whether a choice asks only for what a finished recovery has done. It does if it keeps the same survivors, and
+// Repeats reports whether a choice asks only for what a finished recovery has done. It does if it keeps as many survivors, and
 // gives no later time or the same words: on the next day, 14:30 is another time. It fails if it would revoke more at the old time.
+// Only a running server knows the survivors' names, so KeepsSurvivors must follow.
 func (step LossStep) Repeats(loss folder.SiteLoss, now time.Time) (bool, error) {
 	if loss.Stage != folder.Recovered || step.At == "" {
 		return loss.Stage == folder.Recovered, nil
 	}
 	at, err := ReadPastTime(step.At, now.In(loss.Seized.Location()))
 	covered := err == nil && covers(loss, at)
-	dropsSome := step.Phones != nil && slices.ContainsFunc(loss.Phones, func(name string) bool { return !slices.Contains(step.Phones, name) })
+	dropsSome := step.Phones != nil && len(step.Phones) < len(loss.Survivors)
 	if covered && dropsSome {
 		return false, errCovered(loss)
 	}
 	return covered || step.At == loss.At && !dropsSome, nil
+}
+
+// KeepsSurvivors fails if a repeated choice leaves out a phone that survived, which its operator would take to be revoked.
+func (step LossStep) KeepsSurvivors(state SiteLoss) error {
+	for _, phone := range state.Phones {
+		if phone.Safe && step.Phones != nil && !slices.Contains(step.Phones, phone.Name) {
+			return fmt.Errorf("%s survived the last raid, and nothing was revoked; for another raid, give --at with its date and time", phone.Name)
+		}
+	}
+	return nil
 }
 
 // cancelSlips is for a server that was already at work, whose printed slips may have been left at the site.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/folder"
 )
 
@@ -35,7 +36,7 @@ func TestTheTimeOfARaidIsReadInTheSitesZoneAndIsNeverToCome(t *testing.T) {
 
 func TestAChoiceRepeatsAFinishedRecoveryUnlessItIsOfALaterRaid(t *testing.T) {
 	seized := time.Date(2027, 3, 1, 14, 30, 0, 0, time.FixedZone("EAT", 3*3600))
-	loss := folder.SiteLoss{Stage: folder.Recovered, Seized: seized, Chosen: seized.Add(time.Hour), At: "14:30", Phones: []string{"amal", "bea"}}
+	loss := folder.SiteLoss{Stage: folder.Recovered, Seized: seized, Chosen: seized.Add(time.Hour), At: "14:30", Survivors: []event.PhoneID{1, 2}}
 	for _, c := range []struct {
 		at, phones       string
 		repeats, refused bool
@@ -53,5 +54,14 @@ func TestAChoiceRepeatsAFinishedRecoveryUnlessItIsOfALaterRaid(t *testing.T) {
 	}
 	if left := loss.Begun(false).BeforeChoosing(); !reflect.DeepEqual(left, loss) {
 		t.Errorf("a second recovery that is cancelled leaves %+v", left)
+	}
+}
+
+func TestARepeatedChoiceIsRefusedIfItLeavesOutASurvivor(t *testing.T) {
+	state := SiteLoss{Phones: []LossDevice{{Name: "amal", Safe: true}, {Name: "bea", Safe: true}, {Name: "gus"}}}
+	for phones, refused := range map[string]bool{"bea amal": false, "amal bea gus": false, "amal gus": true} {
+		if err := (LossStep{Phones: strings.Fields(phones)}).KeepsSurvivors(state); (err != nil) != refused {
+			t.Errorf("%s gives %v", phones, err)
+		}
 	}
 }

@@ -37,9 +37,8 @@ type SiteLoss struct {
 	Chosen    time.Time       `json:"chosen,omitzero"`
 	Survivors []event.PhoneID `json:"survivors,omitempty"`
 	Kept      []trust.Key     `json:"kept,omitempty"` // the other servers that were not lost
-	// At and Phones are the time and the survivors as the operator gave them.
-	At     string   `json:"at,omitempty"`
-	Phones []string `json:"phones,omitempty"`
+	// At is the time as the operator gave it. The survivors' names are not kept, since this file is not encrypted.
+	At string `json:"at,omitempty"`
 
 	// Earlier is a finished recovery, while the survivors of another raid are being chosen.
 	Earlier *SiteLoss `json:"earlier,omitempty"`
