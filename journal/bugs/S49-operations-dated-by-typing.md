@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** `clinic.CareBegan` is the one rule. The paper, the photos and the site's forms put records in the chart's order of care, and operations by their start.
 
-**Test.** `TestPaperDatesAndCountsCareAsTheChartDoes`.
+**Tests.** `TestARowHasAnOperationsStartAndADosesDrug`, `TestPaperDatesAndCountsCareAsTheChartDoes`.
 
 **Cost.** None measured.

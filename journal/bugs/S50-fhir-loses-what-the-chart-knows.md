@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** `clinic.Outcome` gives each stay's complaint and last place by the chart's own rules, and `Amendments.OrderedDrug` a dose's drug. `active` follows `Withdrawn`.
 
-**Tests.** `TestEachEncounterIsAsItsStayEnded`, `TestADoseThatNamesOnlyItsOrderHasThatDrugInFHIR`, `TestAPatientWhoseEveryRecordIsStruckIsNotActive`.
+**Tests.** `TestARowHasAnOperationsStartAndADosesDrug`, `TestEachEncounterIsAsItsStayEnded`, `TestADoseThatNamesOnlyItsOrderHasThatDrugInFHIR`, `TestAPatientWhoseEveryRecordIsStruckIsNotActive`.
 
 **Cost.** An export remembers one more text for each order, within its bound on memory.

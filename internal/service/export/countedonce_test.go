@@ -97,3 +97,14 @@ func TestAPatientWhoseEveryRecordIsStruckIsNotActive(t *testing.T) {
 	s.Write(1, "Q", "correction", `{"target":%q}`, s.Write(1, "Q", "register", `{"admit":true}`))
 	expectOfEach(t, s, "Patient", "active", `[true,false]`)
 }
+
+func TestARowHasAnOperationsStartAndADosesDrug(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "surgery", `{"procedure":"laparotomy","start":"2026-02-27T09:00:00Z"}`)
+	order := s.Write(1, "P", "drug_order", `{"drug":"morphine","every_h":4}`)
+	s.Write(1, "P", "drug_dose", `{"order":%q}`, order)
+	inCSV(t, s, "at", "2026-02-27T09:00:00Z", "2026-03-01T02:01:00Z", "2026-03-01T02:02:00Z")
+	if rows := exportOf(t, s, "csv"); !strings.Contains(rows, "Given (morphine)") {
+		t.Errorf("no dose is of morphine in %s", rows)
+	}
+}

@@ -12,9 +12,9 @@ import (
 	"unicode/utf16"
 
 	"lifeboat/internal/clinic"
-	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/english"
 )
 
@@ -46,12 +46,13 @@ func writeCSV(w io.Writer, src Source, standing Standing) error {
 			also = append(also, entity.Type+"/"+entity.Key)
 		}
 		by, file := r.Field("by"), fileOf(e)
+		line := phrase.Join(" ", clinic.Describe(r), phrase.Bracketed(chart.OrderedDrug(r)))
 		label := standing.label() + charts.doubtOf(e).ofRow()
 		return appendRow(b,
 			e.Position.String(), e.ID.String(), instant(e.Time), identifier(src.Author(e.ID)),
 			identifier(e.Entities[0].Type), identifier(e.Entities[0].Key), identifier(strings.Join(also, " ")), identifier(e.Kind),
-			identifier(english.Of(clinic.Describe(r))), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
-			instant(drugs.At(r)), identifier(by), identifier(cmp.Or(r.Field("recorder"), by)),
+			identifier(english.Of(line)), strconv.FormatBool(r.Struck), bodyCell(e.Body), label,
+			instant(clinic.CareBegan(r)), identifier(by), identifier(cmp.Or(r.Field("recorder"), by)),
 			identifier(chart.KeyFor(record.PatientType, r.Key(record.PatientType))), identifier(strings.Join(charts.unitsOf(r), ", ")),
 			file.name, "",
 		)
