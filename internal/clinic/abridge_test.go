@@ -180,3 +180,20 @@ func TestAnAbridgedChartKeepsTheResultsThatAreAwaited(t *testing.T) {
 		t.Errorf("its alerts are %v, and its open tasks %v", p.Alerts, p.Open.Recorded)
 	}
 }
+
+func TestAChartThatCannotFitDoesNotCallAWholeReferralCut(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		chain := drawReadings(rand.New(rand.NewPCG(1, 2)), 3000)
+		for i := range chain {
+			chain[i].Entities, chain[i].Kind, chain[i].Body = []event.Entity{monitored}, record.KindDose, []byte(`{"drug":"ketamine"}`)
+		}
+		chain[0].Kind, chain[0].Body = record.KindRegister, fmt.Appendf(nil, `{"admit":true,"referred_record":"A:1%s@5"}`, record.Arrival)
+		if whole {
+			chain[1].Kind, chain[1].Body = record.KindReferralReceived, fmt.Appendf(nil, `{"referred_record":"A:1%s/5"}`, record.Arrival)
+		}
+		site, allowance := Site{}.Within(inPages(monitored, chain, 100, new(int)), Need{Weight: 100_000})
+		if sum, _ := site.Summary(monitored.Key); !allowance.Cut() || record.HasCutReferral(sum.Alerts) == whole {
+			t.Errorf("the referral is whole: %t, and there are %d alerts", whole, len(sum.Alerts))
+		}
+	}
+}

@@ -26,28 +26,35 @@ func fileNamed(origin, separator string) (_ referralFile, ok bool) {
 	return referralFile{SiteOf(origin), made}, found && err == nil
 }
 
-// CutReferrals gives a registration of each file that a chart has only part of. A cover counts even if staff have struck it or
-// given it to another patient, so it is looked for among all the records of the chart's family.
+// CutReferrals gives a registration of each file that a chart has only part of. Striking that registration or the cover, or
+// giving either to another patient, changes nothing of what came. So both are looked for among all the records of the chart's family.
 func (h History) CutReferrals(family History) (cut History) {
-	begun := func(r *Record) bool { return r.Kind == KindRegister && r.Stands() && OfFile(r.Origin()) }
-	if !slices.ContainsFunc(h, begun) {
+	begun := func(r *Record) bool { return r.Kind == KindRegister && OfFile(r.Origin()) }
+	if !slices.ContainsFunc(family, begun) {
 		return nil
 	}
 	newest := newestWholeFiles(family)
 	met := map[referralFile]bool{}
-	for _, r := range slices.Backward(h) {
-		if r.Kind == KindReferralReceived && r.Missing {
+	for _, r := range slices.Backward(family) {
+		if r.Kind == KindReferralReceived && r.Missing && slices.Contains(h, r) {
 			break // it may be the cover of any before it, and the chart says that it lacks that
 		}
 		if !begun(r) {
 			continue
 		}
 		file, named := fileNamed(r.Origin(), "@")
-		if made, ended := newest[file.site]; named && !met[file] && (!ended || made < file.made) {
+		if made, ended := newest[file.site]; named && !met[file] && (!ended || made < file.made) && h.hasPartOf(r) {
 			met[file], cut = true, append(cut, r)
 		}
 	}
 	return cut
+}
+
+// hasPartOf reports whether a chart has a file's registration, or a copy that the same phone went on to write on the same wristband.
+func (h History) hasPartOf(begun *Record) bool {
+	return slices.ContainsFunc(h, func(r *Record) bool {
+		return r.ID == begun.ID || r.ID.Phone == begun.ID.Phone && begun.Before(r) && r.Origin() != "" && slices.Equal(r.Entities, begun.Entities)
+	})
 }
 
 // newestWholeFiles says when each sender made its newest file that was taken in whole, here or by the sender of one that was.

@@ -132,3 +132,31 @@ func TestACutFileForAPatientWhoHasDiedSaysSo(t *testing.T) {
 	r.b.admit(file)
 	r.b.expect("once it is mended", []any{r.b.chart("P").InCare(), r.b.alerts("P")}, "[false []]")
 }
+
+func TestAmendingTheArrivalOfACutFileDoesNotEndItsCaution(t *testing.T) {
+	amendments := map[string]func(r region, arrival event.ID){
+		"struck": func(r region, arrival event.ID) { r.write(r.b, "P", "correction", `{"target":"%s"}`, arrival) },
+		"given to another patient": func(r region, arrival event.ID) {
+			r.write(r.b, "P Q", "split", `{"into":"Q","records":["%s"]}`, arrival)
+		},
+	}
+	for how, amend := range amendments {
+		t.Run(how, func(t *testing.T) {
+			r, _ := newRegion(t)
+			r.care()
+			file := r.file(r.a, "P")
+			r.b.admitPart(file, 2)
+			arrival := r.b.chart("P").Timeline[0].ID
+			amend(r, arrival)
+			r.write(r.b, "P", "register", `{"name":"Omar","admit":true,"ward":"B"}`)
+			stands := func(rec *record.Record) bool { return rec.ID == arrival && rec.Stands() }
+			r.b.expect("the arrival counts", slices.ContainsFunc(r.b.chart("P").Timeline, stands), false)
+			r.b.expect("the caution is up", record.HasCutReferral(r.b.chart("P").Alerts), true)
+			if key := r.b.admit(file).Patient; key != "P" {
+				r.write(r.b, key+" P", "merge", `{"into":"P"}`)
+			}
+			r.b.expect("once it is taken in again, the caution is up", record.HasCutReferral(r.b.chart("P").Alerts), false)
+			r.b.expect("allergies", len(r.b.chart("P").Allergies) > 0, true)
+		})
+	}
+}
