@@ -100,3 +100,15 @@ Our own worker skips its wait only on a phone's first release, or over a worker 
 `care.test.js` failed once on an idle machine, just after a whole run had passed: its first server found its reserved port in use. Who had it was not found.
 The reservation was an idle connection on a port that the system had chosen. That keeps the port from those who ask for any, but not from a Go test whose server comes back to the one that it had before.
 The browser tests now choose from a range of their own, below the system's, and hold a twin of each port as its lock. Twelve processes that took 90 each at once got 1,080 different ones.
+
+## Counts, with pauses and under load
+
+| Runs of a test file | Failed | Causes |
+| --- | --- | --- |
+| 194, at a load of over 100 | 0 | |
+| 97, with 64% of the processes paused at random | 7 | See below |
+| 97 more, unpaused, after those fixes | 0 | |
+| 97, with the whole tree paused | 4 | Two timed a standby across a pause, and now leave pauses out. Two met N3503, on a build before its fix |
+
+Of the seven, one came from an option of the hunt's own (`--test-force-exit`), which also dropped tests and was removed. Three were the tests' faults: a detached element was measured, either of two silent phones could be named, and a finding could come at the second press.
+In the last three a form warned, rightly, because its server had been silent for 3 s. Those tests still assume a server that answers within that time, while the browser runs.

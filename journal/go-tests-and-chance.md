@@ -127,3 +127,12 @@ Each cell is one run of a package, or so many of one test, at a load of 50 to 29
 
 **Left.** A leader that alone stands still for 3 s is still rightly replaced, and tests with a spare do not expect that.
 The two tests that lose a page twice can sign no checkpoint before the second loss, so a pause at the wrong moment could still fail them. None of their forced runs did.
+
+## The packages that use a real clock, paused
+
+Of 186 paused runs, three failed. Two were a WebRTC handshake that counted a pause against its peer; after its fix 20 runs passed. One was N3502, which then failed 6 runs of 12 before its fix and none of 16 after. The slow card's test failed none of 120.
+
+## A mutant that was caught by another fault
+
+"Shares: they do not show that their positions exist" passed on `9993d0f5` only because its search met seed 2965, which breaks the same promise with no mutation at all. Its stored story had stopped catching it, since a checkpoint now shows those positions a moment later.
+When that seed drifted, the search ran out after ten minutes. The mutant now has a story that was written for it: 18 seeds of 300 catch it, and none fails without it.
