@@ -21,4 +21,5 @@ A finding is true of a moment, and a detail is not. That is the whole difference
 
 - We first took every registration without `admit` for a mend. An existing test has one from paper with a ward and an older complaint, which must only fill blanks. Details never writes a ward, so one with a ward tells of an arrival.
 - We first let any whole minute cover its 60 seconds. A monitor that sent 10,000 readings newest first then had its reading of :00 put after that of :21. A whole minute now covers no record whose seconds the same author gave.
+- We took an outside system to have seen its earlier writes, as a phone has. It is shown no chart, and may send a backlog newest first ([N3702](bugs/N3702-older-group-replaced-newer.md)).
 - A referral's copy seems to have seen all that its importer had. A sender's normal signs on the minute thus cleared a flag from ten seconds later, as an existing test showed. A copy now follows only other copies.

@@ -24,7 +24,8 @@ func (p person) worstOrder(ordered record.History) (worst, deciding record.Histo
 	if len(doubtful) == 0 {
 		return ordered, nil
 	}
-	table, who := earlywarning.TableOf(p.family.site.Scores), p.Details(p.stays)
+	table := earlywarning.TableOf(p.family.site.Scores)
+	who, _ := p.Details(p.stays)
 	type flag struct{ level, points int }
 	flagOf := func(vitals record.History) flag {
 		score := table.Score(who, earlywarning.Latest(vitals))

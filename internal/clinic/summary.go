@@ -145,7 +145,8 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 	omitted, holes := s.allowance().OmittedFrom(p.family.Family, p.Person)
 	sum.Records += omitted
 	sum.Missing += holes
-	sum.Identity = p.Details(p.stays)
+	details, ageInDispute := p.Details(p.stays)
+	sum.Identity = details
 	sum.Withdrawn = len(p.History) > 0 && omitted == 0 && !slices.ContainsFunc(p.History, func(r *record.Record) bool { return !r.Struck && r.Movable() })
 	in := record.Site(s).NewInbox(event.Entity{Type: record.PatientType, Key: p.Survivor}, p.History)
 	k := p.Knowledge
@@ -154,6 +155,8 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 		sum.Identity = identity.EitherOf(sum.Rivals)
+	} else {
+		identity.RaiseAge(in, ageInDispute)
 	}
 	sum.Unsorted = p.Unsorted(in, Describe)
 	if own, _ := p.InDoubt(); len(blood.Groupings(own)) > 0 {

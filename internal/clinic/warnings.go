@@ -49,7 +49,8 @@ func (s Site) Check(w event.Write, now int64) (finding.List, error) {
 // size gives what the patient's doses are judged by, at a time in Unix milliseconds.
 func (p person) size(now int64) drugs.Patient {
 	const grown = 16
-	years, known := p.Details(p.stays).YearsOn(now)
+	who, _ := p.Details(p.stays)
+	years, known := who.YearsOn(now)
 	return drugs.Patient{Kg: p.weight(), Child: known && years < grown}
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheLaterOfAnAgeAndABirthDecides`, `TestAYearOfBirthGivesABandOnlyIfAllOfItDoes` and `TestWhichAgesFitABirth`.
 
-**Cost.** A wrong age typed under Details takes a right date of birth off the heading and the papers, until that record is corrected. More children who have only a year of birth count under an unknown age.
+**Cost.** A wrong age typed under Details takes a right date of birth off the heading and the papers, until the age is put right. More children who have only a year of birth count under an unknown age.

@@ -8,13 +8,15 @@ import (
 	"lifeboat/internal/clinic/words"
 )
 
+const hoursInAYear = 8766
+
 // ageUnits has the words for each unit of age, by how many of it make a year.
 var ageUnits = map[float64][]string{
-	1:          {"", "s", "y", "yo", "yr", "yrs", "year", "years", "a", "an", "ans", "ano", "anos", "سنه", "سنوات", "سنين", "عام", "عاما", "اعوام", "р", "рік", "роки", "року", "років"},
-	12:         {"m", "mo", "mos", "mth", "mths", "month", "months", "mois", "mes", "meses", "شهر", "اشهر", "شهرا", "شهور", "міс", "місяць", "місяці", "місяців"},
-	365.25 / 7: {"w", "wk", "wks", "week", "weeks", "semaines", "semanas", "semaine", "semana", "اسبوع", "اسابيع", "тиж", "тиждень", "тижні", "тижнів"},
-	365.25:     {"d", "day", "days", "j", "jour", "jours", "dia", "dias", "يوم", "ايام", "يوما", "дн", "день", "дні", "днів"},
-	8766:       {"h", "hour", "hours"},
+	1:            {"", "s", "y", "yo", "yr", "yrs", "year", "years", "a", "an", "ans", "ano", "anos", "سنه", "سنوات", "سنين", "عام", "عاما", "اعوام", "р", "рік", "роки", "року", "років"},
+	12:           {"m", "mo", "mos", "mth", "mths", "month", "months", "mois", "mes", "meses", "شهر", "اشهر", "شهرا", "شهور", "міс", "місяць", "місяці", "місяців"},
+	365.25 / 7:   {"w", "wk", "wks", "week", "weeks", "semaines", "semanas", "semaine", "semana", "اسبوع", "اسابيع", "тиж", "тиждень", "тижні", "тижнів"},
+	365.25:       {"d", "day", "days", "j", "jour", "jours", "dia", "dias", "يوم", "ايام", "يوما", "дн", "день", "дні", "днів"},
+	hoursInAYear: {"h", "hour", "hours"},
 }
 
 // endsWithSex reports whether an age is written as a man's often is, such as "34 M". Read as months or hours, it would

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -109,23 +110,60 @@ func sameAge(a, b string) bool {
 	return x.agrees(y)
 }
 
-// FitsBirth reports whether an age that is given on some day can be that of whoever has a birth. An age in months, weeks
-// or days is held to two months, since nobody guesses one.
-func FitsBirth(age string, day time.Time, birth string) bool {
-	const twoMonths = 1.0 / 6
-	given, isAge := YearsOf(age)
-	byBirth, isBirth := AgeByBirth(birth, day)
-	if isAge && isBirth && given != math.Floor(given) {
-		return byBirth.gap(Age{given, given}) <= max(twoMonths, given/5)
+// twoMonths is how far out an age in months, weeks or days may be, since nobody guesses one.
+const twoMonths = 1.0 / 6
+
+// closeTo is agrees, for ages that are not guesses.
+func (a Age) closeTo(b Age) bool { return a.gap(b) <= max(twoMonths, max(a.Least, b.Least)/5) }
+
+// finerThanYears reports whether an age says more than a number of years.
+func finerThanYears(written string, age Age) bool {
+	folded := withoutRoughly(words.Fold(written))
+	first := append(strings.FieldsFunc(folded, func(r rune) bool { return !unicode.IsLetter(r) }), "")[0]
+	for inAYear, units := range ageUnits {
+		if inAYear > 1 && slices.Contains(units, first) {
+			return true
+		}
 	}
+	return age.Least != math.Floor(age.Least) || first == "newborn" || first == "neonate"
+}
+
+// otherBaby reports whether two ages, each given on some day, cannot be one baby's.
+func otherBaby(a string, dayA time.Time, b string, dayB time.Time) bool {
+	span := func(written string, day, otherDay time.Time) (Age, bool) {
+		age, ok := ReadAge(written)
+		if !finerThanYears(written, age) {
+			age.Most++
+		}
+		age.Most += max(0, otherDay.Sub(day).Hours()/hoursInAYear) // the child has grown, though the age may only be copied
+		return age, ok
+	}
+	x, readX := span(a, dayA, dayB)
+	y, readY := span(b, dayB, dayA)
+	return readX && readY && min(x.Least, y.Least) < 1 && !x.closeTo(y)
+}
+
+// FitsBirth reports whether an age that is given on some day can be that of whoever has a birth.
+func FitsBirth(age string, day time.Time, birth string) bool {
 	return !gainsays(age, day, birth, false)
 }
 
 // gainsays reports whether an age that was given on some day and a birth cannot both stand. If one was written to correct
-// the other, it is enough that they would be scored or counted differently.
+// the other, it is enough that they would be scored or counted differently, or that nothing shows them to agree.
 func gainsays(age string, day time.Time, birth string, corrects bool) bool {
-	given, isAge := ReadAge(age)
 	byBirth, isBirth := AgeByBirth(birth, day)
-	byBirth.Least = math.Floor(byBirth.Least) // as it would be said
-	return isAge && isBirth && (!given.agrees(byBirth) || corrects && !given.countsAs(byBirth))
+	if !isBirth || words.IsUnknown(age) {
+		return false
+	}
+	said := Age{math.Floor(byBirth.Least), byBirth.Most}
+	given, isAge := ReadAge(age)
+	if !isAge { // such as "37 M", which may be years or months
+		n, rest, isNumber := words.Amount(withoutRoughly(words.Fold(age)))
+		fits := isNumber && (said.agrees(Age{n, n}) || byBirth.closeTo(Age{n / 12, n / 12}))
+		return !fits && (corrects || isNumber && SexOf(rest) != "")
+	}
+	if finerThanYears(age, given) && !given.closeTo(byBirth) {
+		return true
+	}
+	return !given.agrees(said) || corrects && !given.countsAs(said)
 }

@@ -3,20 +3,19 @@ package identity
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/words"
 )
 
-// Details folds a patient's registrations. Its blood group is only the last that was given. An age and a birth tell
-// of one thing, so the later takes away the other if they cannot both stand. Given together, the age stays, as staff can mend that.
-func (p *Person) Details(chart *stays.Chart) (id Identity) {
+// Details folds a patient's registrations. Its blood group is only the last that was given. It also gives the registrations
+// that disagree on the age, if nothing says which is right.
+func (p *Person) Details(chart *stays.Chart) (id Identity, ageInDispute record.History) {
 	fields := id.fields()
 	givenBy := map[string]*record.Record{}
-	var agedOn time.Time
-	for _, r := range p.registrations(chart) {
+	registrations := p.registrations(chart)
+	for _, r := range registrations {
 		before := id
 		id.Update(r)
 		for name, old := range before.fields() {
@@ -28,17 +27,10 @@ func (p *Person) Details(chart *stays.Chart) (id Identity) {
 				givenBy[name] = r
 			}
 		}
-		if given := identityIn(r); given.Age != "" && given.Age == id.Age {
-			agedOn = dayOf(r)
-			if gainsays(id.Age, agedOn, id.Born, given.Born == "" && !r.Admits()) {
-				id.Born = ""
-			}
-		} else if given.Born != "" && gainsays(id.Age, agedOn, id.Born, !r.Admits()) {
-			id.Age = ""
-		}
 	}
+	ageInDispute = id.settleAge(chart.Knowledge, registrations)
 	id.Complaint = complaint(chart)
-	return id
+	return id, ageInDispute
 }
 
 // withdraws reports whether a registration that gives a detail as unknown, or blank, means to take back what another gave.

@@ -34,8 +34,8 @@ func identityIn(r *record.Record) Identity {
 		Name:       r.Field("name"),
 		Alias:      r.Field("alias"),
 		Sex:        r.Field("sex", "gender"),
-		Age:        r.Field("age"),
-		Born:       r.Field("born", "birthDate"),
+		Age:        ageIn(r),
+		Born:       birthIn(r),
 		BloodGroup: r.Field("blood_group"),
 		Complaint:  r.Field("complaint"),
 	}

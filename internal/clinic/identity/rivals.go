@@ -50,6 +50,7 @@ func (t trait) given(id *Identity) bool { return !words.IsUnknown(*t.of(id)) }
 // age and the other only a birth, those are compared.
 func (rival *Rival) differsFrom(claim *Identity, day time.Time) bool {
 	return slices.ContainsFunc(traits, func(t trait) bool { return t.differs(&rival.Identity, claim) }) ||
+		otherBaby(rival.Age, rival.agedOn, claim.Age, day) ||
 		rival.Age+claim.Born == "" && gainsays(claim.Age, day, rival.Born, false) ||
 		rival.Born+claim.Age == "" && gainsays(rival.Age, rival.agedOn, claim.Born, false)
 }

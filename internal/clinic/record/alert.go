@@ -22,6 +22,7 @@ const (
 	AlertClock  = "clock"
 
 	AlertIdentity = "identity"
+	AlertAge      = "age"
 	AlertUnsorted = "unsorted"
 	AlertLabel    = "label"
 	AlertUntimed  = "untimed"
@@ -76,6 +77,7 @@ var Remedies = map[string]phrase.Phrase{
 
 	AlertPlanned:  phrase.Say("remedy.planned"),
 	AlertReceipt:  phrase.Say("remedy.receipt"),
+	AlertAge:      phrase.Say("remedy.age"),
 	AlertIdentity: phrase.Say("remedy.identity"),
 }
 

@@ -44,7 +44,14 @@ func (r *Record) mends() bool {
 	return (r.Kind == KindRegister && !r.tellsOfArrival() || r.Kind == KindBloodReceive || r.IsItem()) && r.Origin() == ""
 }
 
+// Overtakes reports whether an outside system dated a record before another. Such a system is shown no chart, so the record
+// may correct the other, or may be an older one from a backlog.
+func (r *Record) Overtakes(other *Record) bool {
+	return r.ByOutsider() && r.DoneEarlier() && r.CareTime() < other.CareTime() && !r.DatedAs(other)
+}
+
 // AsMended moves each backdated change of details after the last record that its author had seen.
+// An outside system's dated changes keep the order of their dates.
 // The result may be the history that it is given.
 func (k Knowledge) AsMended(ordered History) History {
 	backdated := ordered.backdatedMends()
@@ -54,7 +61,7 @@ func (k Knowledge) AsMended(ordered History) History {
 	for _, mend := range backdated {
 		from := slices.Index(ordered, mend)
 		for to := len(ordered) - 1; to > from; to-- {
-			if k.WroteAfter(mend, ordered[to]) {
+			if r := ordered[to]; k.WroteAfter(mend, r) && (!mend.Overtakes(r) || !r.DoneEarlier() || !r.mends()) {
 				ordered = slices.Insert(slices.Delete(ordered, from, from+1), to, mend)
 				break
 			}
@@ -63,12 +70,20 @@ func (k Knowledge) AsMended(ordered History) History {
 	return ordered
 }
 
-// CurrentDetail is Current, for the records that give one detail.
+// CurrentDetail is Current, for the records that give one detail. One that overtakes others stands beside them.
 func (k Knowledge) CurrentDetail(h History) History {
 	backdated := h.backdatedMends()
-	return k.Current(slices.DeleteFunc(slices.Clone(h), func(r *Record) bool {
-		return slices.ContainsFunc(backdated, func(mend *Record) bool { return k.WroteAfter(mend, r) })
-	}))
+	unmended := slices.DeleteFunc(slices.Clone(h), func(r *Record) bool {
+		return slices.ContainsFunc(backdated, func(mend *Record) bool { return k.WroteAfter(mend, r) && !mend.Overtakes(r) })
+	})
+	current := k.Current(unmended)
+	for _, mend := range backdated {
+		replaces := func(r *Record) bool { return !r.Overtakes(mend) && k.WroteAfter(r, mend) }
+		if slices.ContainsFunc(current, mend.Overtakes) && slices.Contains(unmended, mend) && !slices.Contains(current, mend) && !slices.ContainsFunc(h, replaces) {
+			current = slices.Insert(current, 0, mend)
+		}
+	}
+	return current
 }
 
 // backdatedMends gives the last of those that are within reach, in history order.

@@ -72,7 +72,10 @@ func (w *writer) changeDetails(line Line) {
 	body, replaced, changed := w.marks(line), fields{}, false
 	var cleared []string
 	for _, name := range currentFields(record.KindRegister) {
-		if theirs[name] == before[name] || name == "complaint" && (w.newStay || theirs[name] == "") {
+		// An age or a birth that the sender has put back in place of the other is a change, though it was sent before.
+		other := map[string]string{"age": "born", "born": "age"}[name]
+		putBack := other != "" && theirs[other] == "" && before[other] != "" && ours[name] == "" && theirs[name] != ""
+		if theirs[name] == before[name] && !putBack || name == "complaint" && (w.newStay || theirs[name] == "") {
 			continue
 		}
 		body[name], changed = theirs[name], true

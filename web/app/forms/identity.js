@@ -129,6 +129,7 @@ export function detailsForm(chart) {
    */
   const prepare = (filled) => {
     const confirmed = inDoubt ? ["complaint", "alias"] : [];
+    if (chart.alerts.some((alert) => alert.kind === "age") && filled.age) confirmed.push("age");
     const changes = Object.entries(filled).filter(
       ([field, value]) => value !== shown.get(field) || confirmed.includes(field),
     );
