@@ -23,6 +23,7 @@ func (s *Server) Status() Status {
 		ForReview:        len(s.rebuild.review.Waiting()) + len(s.rebuild.review.Intruded()),
 		Rejected:         len(s.rebuild.review.Rejected()),
 		HeldActs:         len(s.HeldActs()),
+		Acts:             s.roster.CountActs(),
 		Damage:           append([]string{}, s.Damage()...),
 		FromHolders:      s.writes.holders.Tally().Writes,
 		Closed:           s.roster.Closed(),
@@ -35,7 +36,7 @@ func (s *Server) Status() Status {
 		UncheckedBodies:  s.rebuild.filler.Unchecked(),
 		KeyClashes:       s.writes.sequencer.KeyClashes(),
 		Pages:            report.PagesOf(s.history),
-		Mirrors:          report.MirrorsOf(s.history, s.clients, s.cfg.Identity.Cert.Key),
+		Mirrors:          report.MirrorsOf(s.history, s.clients, s.cfg.Identity.Cert.Key, s.unmirroredInShares),
 	}
 	if st.Stamping {
 		st.Term = s.terms.Open().String()
