@@ -68,7 +68,7 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 		var bags map[string]record.Chains
 		bags, err = s.Blood().Chains(entity.Key)
 		for _, key := range slices.Sorted(maps.Keys(bags)) {
-			chart := &amended{key: key, struck: bags[key].Together().Struck()}
+			chart := &amended{key: key, struck: struckOn(bags[key].Together())}
 			for label := range bags[key] {
 				a.charts[Meant(label)] = chart
 			}
@@ -77,24 +77,35 @@ func (s Site) amendments(entity event.Entity) (a *Amendments, f *family, err err
 	default:
 		var h record.History
 		h, err = record.Site(s).ReadChain(entity)
-		a.charts[entity] = &amended{key: entity.Key, struck: h.Struck()}
+		a.charts[entity] = &amended{key: entity.Key, struck: struckOn(h)}
 		a.addChains(s, record.Chains{entity: h})
 	}
 	return a, f, err
+}
+
+// struckOn gives what a chart has struck. A record that the fold has read is as the fold left it, since another pass could
+// choose the other of two repeats. The corrections give the rest.
+func struckOn(h record.History) map[event.ID]bool {
+	struck := h.Struck()
+	for _, r := range h {
+		if r.Struck {
+			struck[r.ID] = true
+		} else {
+			delete(struck, r.ID)
+		}
+	}
+	return struck
 }
 
 func (a *Amendments) addFamily(s Site, f *family) error {
 	charts := map[person]*amended{}
 	a.restated, a.ordered = map[event.ID]bool{}, map[event.ID]string{}
 	for _, p := range f.people() {
-		charts[p] = &amended{key: p.Survivor, struck: p.Struck()}
 		if _, err := blood.Review(record.Site(s).NewInbox(event.Entity{}, nil), p.Knowledge, p.Of(record.KindTransfusion), nil); err != nil {
 			return err
 		}
+		charts[p] = &amended{key: p.Survivor, struck: struckOn(p.History)}
 		for _, r := range p.History {
-			if r.Kind == record.KindMerge || r.Kind == record.KindSplit || r.Kind == record.KindTransfusion { // either side can undo these, and undo that
-				charts[p].struck[r.ID] = r.Struck
-			}
 			a.keepVersions(r)
 			if r.Restated {
 				a.restated[r.ID] = true

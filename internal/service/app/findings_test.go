@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/english"
 )
@@ -116,6 +117,27 @@ func TestABedIsCheckedInAnyWardHoweverItIsWritten(t *testing.T) {
 		}
 		if got := asJSON(ask[Places](w.bea, "places", `"B"`).FreeBeds); got != `["1","3"]` {
 			t.Errorf("the free beds are %s", got)
+		}
+	})
+}
+
+func TestAFormWarnsOfExpiredBloodThoughItsPhoneHasLostTheDate(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.write(unit("U-1"), "blood_receive", fmt.Sprintf(`{"group":"O-","product":"red_cells","expires":%q}`, time.Now().AddDate(0, 0, -2).Format(time.DateOnly)))
+		useAll(time.Minute, w.amal, w.bea)
+		w.stop()
+		w.bea.Close()
+		right, lost := w.clock, (365 * 24 * time.Hour).Milliseconds()
+		w.bea = w.open(Config{Store: w.bea.records, Cache: w.bea.cache, Clock: func() clock.Now {
+			now := right()
+			now.Wall -= lost
+			return now
+		}})
+		w.bea.use(10*time.Second, onScreen)
+		write := json.RawMessage(`{"type":"patient","key":"P-1","kind":"transfusion","body":{}}`)
+		checked := ask[Checked](w.bea, "check", asJSON(Draft{Write: write, Now: right().Wall - lost, Label: &Label{Number: "U-1"}}))
+		if said := strings.Join(english.Each(checked.Findings.Texts()), " "); !strings.Contains(strings.ToLower(said), "expired") {
+			t.Errorf("the form says %q", said)
 		}
 	})
 }

@@ -39,6 +39,9 @@ func (c *check) draft(d Draft) (checked Checked, err error) {
 	if err != nil {
 		return checked, err
 	}
+	if c.clock(c.host.Status()).SetBack {
+		d.Now = max(d.Now, c.siteNow()) // the page has only the phone's date
+	}
 	site := c.site()
 	draft := site.Draft(w, d.Now)
 	unitKey, _, err := c.checkUnit(draft, d.Label)

@@ -306,3 +306,25 @@ func TestALaterFileClosesTasksAndRaisesWhatTheSenderHasEnded(t *testing.T) {
 	to.Write(1, "P", "correction", `{"target":"%s"}`, to.chart("P").Allergies[1].ID)
 	to.expect("alerts once staff have acted", len(to.chart("P").Alerts), 0)
 }
+
+// The first to be stamped stands, and the fold lists the other first if that was written earlier.
+func TestAnExportStrikesTheCopiesThatTheChartDoes(t *testing.T) {
+	from, to := twoHospitals(t)
+	file := from.refer("P")
+	apart := to.plan(file)
+	to.Offline(2)
+	to.admit(file)
+	to.Now = to.Now.Add(-time.Hour)
+	to.carryOut(apart, 2)
+	for i := range to.Entries {
+		to.Entries[i].Fields = to.Entries[i].Fields.WithCircumstances(event.NoServer)
+	}
+	exporting, _ := clinic.Site{}.Within(to.Thin, clinic.Need{Kinds: clinic.AmendingKinds})
+	amendments, err := exporting.Amendments(clinictest.Entity("P"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range to.chart("P").Timeline {
+		to.expect("the export's "+r.Kind+" is struck", amendments.Record(r.Entry).Struck, r.Struck)
+	}
+}
