@@ -93,6 +93,7 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 		record event.ID
 	}
 	done := map[closing]bool{}
+	var answers record.History
 	referred, earlier, originals := map[event.ID]bool{}, map[event.ID]bool{}, map[event.ID]event.ID{}
 	for _, r := range chart {
 		if r.Kind == record.KindTask || r.Kind == record.KindSurgery {
@@ -105,11 +106,16 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 			open.Observe(r)
 		case r.Kind == record.KindSurgery:
 			open.Recorded = append(open.Recorded, afterOperation(r)...)
+		case r.Kind == record.KindTask && r.Field("done") != "" && r.Field(FieldAnswered) == "true":
+			answers = append(answers, r)
 		case r.IsReport(), r.Kind == record.KindTask && r.Field("done") != "":
 			done[closing{KindOf(r), ClosedBy(r)}] = true
 		case r.Kind == record.KindTask && (inLastStay(r) || slices.Contains(outlastStay, KindOf(r))):
 			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), careTime(r), "due"))
 		}
+	}
+	for _, r := range unlessResultStruck(answers, chart) {
+		done[closing{KindOf(r), ClosedBy(r)}] = true
 	}
 	// A referral that brings a patient back restates the tasks that they left with. Each is still one task.
 	first := map[closing]closing{}
@@ -126,6 +132,23 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 		return done[closing{t.Kind, t.Record}] || isRequest && done[closing{Other, t.Record}]
 	})
 	return open
+}
+
+// unlessResultStruck leaves out each record with FieldAnswered whose result is on the chart, and is struck in every copy.
+func unlessResultStruck(answers, chart record.History) record.History {
+	if len(answers) == 0 {
+		return nil
+	}
+	stands := map[event.ID]bool{}
+	for _, r := range chart {
+		if r.IsReport() {
+			stands[r.OriginalID()] = stands[r.OriginalID()] || !r.Struck
+		}
+	}
+	return slices.DeleteFunc(answers, func(r *record.Record) bool {
+		standing, here := stands[r.OriginalID()]
+		return here && !standing
+	})
 }
 
 // Removals gives the records that say that packs or a tourniquet came off, here or at a site that referred the patient.

@@ -28,6 +28,16 @@ func (g *gatherer) addAnswers(records record.History) {
 	}
 }
 
+// isAnswer reports whether a line closes a request because that has a result, which is the line's original.
+func (l Line) isAnswer() bool {
+	return l.Kind == record.KindTask && strings.HasSuffix(l.Origin, answeredSuffix)
+}
+
+// tookOff reports whether staff here have struck a result, be it their own or a copy.
+func (x index) tookOff(original string) bool {
+	return x.struck(fact{original: original, kind: record.KindLabs}) || x.struck(fact{original: original, kind: record.KindXRay})
+}
+
 // withTests gives a request's text as it travels. That begins with its tests, since 0.8.0 keeps only the text.
 func withTests(tests []string, text string) string {
 	return words.Joined(", ", words.Joined(", ", tests...), text)

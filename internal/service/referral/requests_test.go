@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
 
@@ -74,4 +76,53 @@ func TestAnOfferKeepsAFHIROrdersRemark(t *testing.T) {
 	to.Now = from.Now
 	offers := strings.Join(english.Each(to.admit(from.refer("P")).Offers), "; ")
 	to.expect(offers, strings.Contains(offers, "hold if SBP < 100"), true)
+}
+
+// Each step is a letter: the first site enters a result (r), strikes it (x), undoes that (u), discharges the patient (d) or sends
+// them on (s). The second strikes its copy (y), sends the patient back (b), or sends them to a third (t).
+func TestARequestWhoseResultIsStruckStaysOpen(t *testing.T) {
+	for steps, want := range map[string]string{
+		"rsxb": "open closed closed", "rsxsb": "open open closed", "srsxb": "open closed closed", "srsxsb": "open open closed",
+		"srsbxsb": "open open closed", "srsxsrsbxsb": "open open closed", "srsxstt": "open open open", "rsxstt": "open open open",
+		"srsy": "closed open closed", "srsys": "closed open closed", "srsytt": "closed open open", "srsxdsb": "open open closed",
+		"srsbt": "closed closed closed", "srsxsrsbt": "closed closed closed", "rsxsus": "closed closed closed",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			first, second, third := newHospital(t, "Ridgeback"), newHospital(t, "Harbour"), newHospital(t, "Summit")
+			first.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A"}`)
+			request := first.Write(1, "P", "task", `{"task":"lab","tests":["Crossmatch"]}`)
+			send := func(from, to *hospital) {
+				file := from.refer("P")
+				to.Now = from.Now.Add(time.Minute)
+				to.admit(file)
+				first.Now, second.Now, third.Now = to.Now.Add(time.Minute), to.Now.Add(time.Minute), to.Now.Add(time.Minute)
+			}
+			var result, strike event.ID
+			for _, step := range steps {
+				switch step {
+				case 'r':
+					result = first.Write(1, "P", "lab_panel", `{"results":{"Crossmatch":"4 units"},"request":%q}`, request)
+				case 'x':
+					strike = first.Write(1, "P", "correction", `{"target":%q}`, result)
+				case 'u':
+					first.Write(1, "P", "correction", `{"target":%q}`, strike)
+				case 'd':
+					first.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
+				case 'y':
+					second.Write(1, "P", "correction", `{"target":%q}`, record.History(second.chart("P").Timeline).Of(record.KindLabs).Last().ID)
+				case 's':
+					send(first, second)
+				case 'b':
+					send(second, first)
+				case 't':
+					send(second, third)
+				}
+			}
+			var got []string
+			for _, h := range []*hospital{first, second, third} {
+				got = append(got, map[int]string{0: "closed", 1: "open"}[len(h.requests())])
+			}
+			first.expect("the request at each site", strings.Join(got, " "), want)
+		})
+	}
 }

@@ -167,7 +167,10 @@ func (w *writer) noteNewDoubts(carer string) {
 func (w *writer) takeHistory(l Line) {
 	original := record.Original(l.Origin)
 	counted := slices.ContainsFunc(w.here.facts[fact{original: original, kind: l.Kind}], func(r *record.Record) bool { return !record.OfFile(r.Origin()) })
-	if open := w.openTasks(l.closes()); l.Kind == record.KindTask && !counted && len(open) > 0 {
+	if l.isAnswer() && w.here.tookOff(original) && len(w.undone(original)) == 0 {
+		return
+	}
+	if open := w.openTasks(l.closes()); l.Kind == record.KindTask && !counted && len(open) > 0 && w.counts(original) {
 		for _, task := range open {
 			body := w.asOwn(l)
 			body["done"], body[record.FieldOrigin] = task, w.unusedOrigin(l)
@@ -198,6 +201,12 @@ func (w *writer) takeHistory(l Line) {
 		body["units"] = l.Units
 	}
 	w.write(record.KindReferred, body)
+}
+
+// counts reports whether a record is still this patient's, and no site has withdrawn it. A file goes on carrying the closing of a
+// task after that, since its sender keeps what it was once sent.
+func (w *writer) counts(original string) bool {
+	return !w.withdrawn[original] && !w.elsewhere[original] && len(w.here.withdrawals[original]) == len(w.undone(original))
 }
 
 // openTasks gives the records that hold a task open.
