@@ -98,7 +98,7 @@ func (a Attendants) attendedBy(s silence.Silence) bool {
 func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
 	d.Silences = slices.DeleteFunc(slices.Clone(d.Silences), func(s silence.Silence) bool {
 		if s.Held != (event.Entity{}) {
-			return !record.AwaitsReview(sum.Chains, s)
+			return !AwaitsReview(sum.Chains, s)
 		}
 		return !sum.Concerns(s)
 	})

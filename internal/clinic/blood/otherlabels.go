@@ -42,6 +42,16 @@ func (u *Unit) OtherLabels() (labels []event.Entity) {
 	return labels
 }
 
+// OwnNumbers gives what a site's own label may be without its code, in the form in which keys are compared.
+// A record under one of those may be of the label's bag, and the reverse.
+func OwnNumbers(label string) []string {
+	if !IsLocal(label) {
+		return nil
+	}
+	numbers := []string{LocalDonation(label), record.KeyOf(withoutCode(label))}
+	return slices.DeleteFunc(numbers, func(number string) bool { return !strings.ContainsAny(number, words.Digits) })
+}
+
 // BareNumber gives the number of a site's own label, if a bag that was received under that alone would not look under the label.
 func BareNumber(label string) (number string, found bool) {
 	number = withoutCode(label)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/model/silence"
 )
@@ -31,16 +30,6 @@ type Doubt struct {
 	CautionsOnly bool
 	// Now is the holder's time, if it may have records with no stamp.
 	Now int64
-}
-
-// AwaitsReview reports whether some silences say that the server holds records of one of some chains for review.
-func AwaitsReview(chains []event.Entity, silences ...silence.Silence) bool {
-	return slices.ContainsFunc(silences, func(s silence.Silence) bool {
-		same := func(chain event.Entity) bool {
-			return TypeOf(chain) == TypeOf(s.Held) && KeyOf(chain.Key) == KeyOf(s.Held.Key)
-		}
-		return s.Held == silence.AnyChart || s.Held.Type != "" && slices.ContainsFunc(chains, same)
-	})
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.

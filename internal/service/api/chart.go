@@ -340,7 +340,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.Fingerprint = read[c.Entity].Fingerprint
 	c.Partial = c.Partial || mayLack
 	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), Silences: st.Silences}
-	doubt.Held = record.AwaitsReview(slices.Collect(maps.Keys(read)), st.Silences...)
+	doubt.Held = clinic.AwaitsReview(slices.Collect(maps.Keys(read)), st.Silences...)
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/service/cases"
 )
 
 func heldLine(n int, entityType, key, kind string) string {
@@ -43,4 +45,33 @@ func TestAnEvacuationPacksOrNamesEverybodyOnTheBoard(t *testing.T) {
 	s.expect(request{path: v1 + "evacuations", body: `{"ward":"A"}`}, http.StatusOK, fields{
 		"patients.#.key": `["P-1","P-4"]`, "left_out.#.key": `["P-3"]`,
 	})
+}
+
+func TestABagIsInDoubtWhileARecordAwaitsReviewUnderAnotherLabelForIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	bags := []struct{ label, heldAs string }{
+		{"W123425123456-E0336V00", "W123425123456"}, {"W123425123457-E0336V00", "W123425123457-E0363V00"},
+		{"WBB-014-RC", "wbb 014"}, {"WBB-015", "WBB015RC"}, {"WBB-016", "WBB-016-B2"},
+	}
+	const receipt = `{"type":"blood_unit","key":%q,"kind":"blood_receive","body":{"group":"O-","product":"red_cells"}}`
+	held, receipts := []string{heldLine(9, "blood_unit", "WBB-017-PL", "blood_discard")}, []string{fmt.Sprintf(receipt, "WBB-017-RC")}
+	for i, bag := range bags {
+		held, receipts = append(held, heldLine(i+1, "blood_unit", bag.heldAs, "blood_discard")), append(receipts, fmt.Sprintf(receipt, bag.label))
+	}
+	s.importLines(held...)
+	s.write(0, receipts...)
+	s.await(v1+"blood", fields{"units.#.standing.may_lack": "[true,true,true,true,true,false]"})
+	s.await(v1+"blood?in_stock", fields{"units.#.key": `["WBB-017-RC"]`})
+	for _, bag := range bags {
+		s.await(v1+"charts/blood_unit/"+bag.label, fields{"lacks": "await review"})
+	}
+	var leftOut int // which the loss report names
+	check(s.api.cases.BloodInReview(t.Context(), time.Time{}, func(list cases.List) error {
+		leftOut = 0
+		return list.Each(func(*cases.Row) error { leftOut++; return nil })
+	}))
+	if leftOut != len(bags) {
+		t.Errorf("%d bags are listed as left out of the stock, want %d", leftOut, len(bags))
+	}
 }

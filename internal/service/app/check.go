@@ -148,7 +148,7 @@ func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {
 		return []phrase.Phrase{partOfUnit}
 	}
-	if chains := append([]event.Entity{unit(key)}, u.Chains...); !used && record.AwaitsReview(chains, c.silences(c.host.Status())...) {
+	if chains := append([]event.Entity{unit(key)}, u.Chains...); !used && clinic.AwaitsReview(chains, c.silences(c.host.Status())...) {
 		return []phrase.Phrase{partOfUnit}
 	}
 	return nil

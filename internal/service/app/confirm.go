@@ -175,7 +175,7 @@ func (a *App) isFiled(id event.ID, charts ...event.Entity) bool {
 // doubtOfColleagues has staff ask before they give a dose that may have been given already. The dose is nil for other care that could harm.
 func (c *check) doubtOfColleagues(dose *record.Record, who clinic.Summary) phrase.Phrase {
 	engine, f := c.host.Status(), &c.confirmation
-	if record.AwaitsReview(who.Chains, c.silences(engine)...) {
+	if clinic.AwaitsReview(who.Chains, c.silences(engine)...) {
 		return phrase.Say("lacks.held")
 	}
 	if dose == nil || !engine.Enrolled {

@@ -133,7 +133,7 @@ func (a *App) mayLackCare(entity event.Entity, engine phone.Status) bool {
 func (a *App) lacks(entities []event.Entity, timeline []*record.Record, doubt record.Doubt) (sentence phrase.Phrase, complete bool) {
 	engine := a.host.Status()
 	doubt.Offline, doubt.AsOf, doubt.Live = !serving(engine), a.asOf(engine), a.liveCaveat(entities, engine)
-	doubt.Held = record.AwaitsReview(entities, a.assurance(engine).Silences...)
+	doubt.Held = clinic.AwaitsReview(entities, a.assurance(engine).Silences...)
 	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {

@@ -3,6 +3,7 @@ package app
 import (
 	"slices"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/access"
@@ -75,7 +76,7 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 	knows := func(wristband string) bool {
 		band := patient(wristband)
 		standing, named := c.judge(band, engine)
-		if c.unread || standing != whole || record.AwaitsReview([]event.Entity{band}, c.silences(engine)...) {
+		if c.unread || standing != whole || clinic.AwaitsReview([]event.Entity{band}, c.silences(engine)...) {
 			return false
 		}
 		if serving(engine) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/event"
@@ -14,6 +15,7 @@ import (
 // must ask here, or it would vouch for a row that its chart does not.
 type InReview struct {
 	named map[event.Entity]string // the key as it was written, by the chart's plain spelling
+	held  clinic.HeldCharts
 	// Unnamed is set if there may be others, so that any chart may be one.
 	Unnamed bool
 }
@@ -26,6 +28,7 @@ func InReviewAt(s *server.Server) InReview {
 			r.Unnamed = true
 		} else {
 			r.named[plain] = max(r.named[plain], chart.Key)
+			r.held.Add(chart)
 		}
 	}
 	return r
@@ -35,10 +38,8 @@ func plainly(chart event.Entity) event.Entity {
 	return event.Entity{Type: record.TypeOf(chart), Key: record.KeyOf(chart.Key)}
 }
 
-// Names reports whether a record of one of some chains is known to await review.
-func (r InReview) Names(chains ...event.Entity) bool {
-	return len(r.named) > 0 && slices.ContainsFunc(chains, func(chain event.Entity) bool { return r.named[plainly(chain)] != "" })
-}
+// Names reports whether a record that bears on one of some chains is known to await review.
+func (r InReview) Names(chains ...event.Entity) bool { return r.held.BearOn(chains...) }
 
 // MayHave reports whether one may.
 func (r InReview) MayHave(chains ...event.Entity) bool { return r.Unnamed || r.Names(chains...) }

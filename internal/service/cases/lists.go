@@ -80,6 +80,12 @@ func (x *Index) Blood(ctx context.Context, onlyInStock bool, deadline time.Time,
 	return read(ctx, listPatience(deadline, record.UnitType), listOf(bloodPrefix(onlyInStock), wantedBlood(onlyInStock), use))
 }
 
+// BloodInReview is Blood for the units that would be in stock, but for a record that awaits review.
+func (x *Index) BloodInReview(ctx context.Context, deadline time.Time, use func(List) error) error {
+	wanted := func(row *Row, at *moment) bool { return at.inReview.Names(row.Chains...) }
+	return x.readCurrent(ctx, listPatience(deadline, record.UnitType), listOf(stockPrefix, wanted, use))
+}
+
 // Donation is Blood for the units of one donation. It folds them afresh, so a recall never waits for other charts.
 func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, use func(List) error) error {
 	now, err := look(ctx, x.backend, false)

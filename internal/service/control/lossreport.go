@@ -15,6 +15,7 @@ import (
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/serverhost"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/lacking"
 	"lifeboat/internal/storage/folder"
@@ -187,8 +188,10 @@ func (f lossFacts) next() []string {
 }
 
 func chartsToCheck(ctx context.Context, index *cases.Index, lacks lacking.List) ([]ChartToCheck, error) {
-	var board, stock listing
-	if err := errors.Join(index.Board(ctx, "", time.Time{}, board.read), index.Blood(ctx, true, time.Time{}, stock.read)); err != nil {
+	var board, stock, leftOut listing
+	err := errors.Join(index.Board(ctx, "", time.Time{}, board.read), index.Blood(ctx, true, time.Time{}, stock.read),
+		index.BloodInReview(ctx, time.Time{}, leftOut.read))
+	if err != nil {
 		return nil, err
 	}
 	charts, listedAlready := []ChartToCheck{}, map[string]bool{}
@@ -214,7 +217,12 @@ func chartsToCheck(ctx context.Context, index *cases.Index, lacks lacking.List) 
 			charts = append(charts, ChartToCheck{Key: unit.Key, Name: "Blood in stock", Why: why})
 		}
 	}
-	for _, key := range stock.inReview.Keys(record.UnitType, nil) { // the stock leaves these out
+	var bags []event.Entity
+	for _, unit := range leftOut.rows { // by the label that is on the bag, which the held record may have cut short
+		bags = append(bags, event.Entity{Type: record.UnitType, Key: unit.Key})
+		charts = append(charts, ChartToCheck{Key: unit.Key, Name: "Blood", Why: awaitsReview})
+	}
+	for _, key := range leftOut.inReview.Keys(record.UnitType, bags) {
 		charts = append(charts, ChartToCheck{Key: key, Name: "Blood", Why: awaitsReview})
 	}
 	return charts, nil
