@@ -1,4 +1,4 @@
-# N3800: an export struck the copy that the chart kept
+# N3830: an export struck the copy that the chart kept
 
 **Found by** an earlier tester's script, which failed in 1 run of 4 on `9993d0f5` and had passed before by chance. Two phones with no server each took in one referral. The chart and the CSV each counted its dose once, but not the same one.
 

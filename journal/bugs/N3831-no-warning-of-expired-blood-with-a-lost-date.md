@@ -1,4 +1,4 @@
-# N3801: a phone that had lost its date gave no warning of expired blood
+# N3831: a phone that had lost its date gave no warning of expired blood
 
 **Found by** a review of the old scripts of 0.7.0. The script judged only the hazard that is raised afterwards, so it still passed. 0.8.0 warned.
 
