@@ -149,9 +149,12 @@ func (m *Mesh) newlyCopied() (fresh stretch.Ranges) {
 	a.tally.tend(m.cfg.Store, m.now, outbox)
 	a.copied = a.copied.Intersect(outbox)
 	fresh, a.announced = a.copied.Minus(a.announced), a.copied
-	if !m.serverless() || len(fresh) > 0 || a.copied.Len() == outbox.Len() || len(m.links) == 0 || m.inFlight(liveLane) != nil {
+	if !m.serverless() || len(fresh) > 0 || a.copied.Len() == outbox.Len() || len(m.links) == 0 {
 		a.recall.idleSince = m.running
+	} else if a.recall.offering { // that time does not count, but nor does an offer that full holders refuse start it again
+		a.recall.idleSince += m.running - a.recall.lookedAt
 	}
+	a.recall.lookedAt, a.recall.offering = m.running, m.inFlight(liveLane) != nil
 	switch {
 	case !m.serverless():
 		a.stuck, a.progressAt = false, m.running

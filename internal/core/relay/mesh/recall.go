@@ -25,6 +25,8 @@ const (
 type recall struct {
 	at        time.Duration // when it may next ask
 	idleSince time.Duration // like the author's progressAt, but it runs on a phone that is its own only hub too
+	lookedAt  time.Duration // when that was last brought up to date
+	offering  bool          // a live parcel was then in flight
 	next      int           // among the roster's members
 	answered  map[event.PhoneID]bool
 	hints     map[event.PhoneID][]stretch.Range
