@@ -7,7 +7,7 @@
 **Cause.** A JSON Lines export had neither a count nor an end, and is sent in whole lines.
 
 **Fix.** Its first line has `begins_export`, and its last has `ends_export` with the number of lines. Both the server and a rescue write them through one `export.Marker`. `import` refuses a file that has begun and not ended, or that has fewer lines than it counts.
-A cut file may be the only copy left, so `--partial` takes it, even with a torn last line. The site then records one made-up position as missing, which a whole export that goes as far closes.
+A cut file may be the only copy left, so `--partial` takes it, even with a torn last line. The site then records one made-up position as missing, which a whole export that goes as far closes (see N3700).
 A file with no marks is of 0.8.0 or earlier. It is taken, and `import` says that it could not check its end. That is not put under `except`, where nothing could ever clear it.
 An export of a stopped server whose disk is damaged names such a position too, in `missing_unnamed`.
 The CSV and FHIR exports end with a mark too, for their readers. The list of `patients` has none, since it can be imported as any other list, and the mark would become a patient's note.

@@ -174,9 +174,10 @@ export class Site {
     return json(response);
   }
 
-  /** The history, one object an event, without the mark of the export's end. */
+  /** The history, one object an event, without the marks of the export's end. */
   events() {
     return this.run("export")
+      .replace(/,"export_through":\[[^\]]*\]/, "")
       .replace(/,"ends_export":\d+}$/, "}")
       .split("\n")
       .map((line) => JSON.parse(line));

@@ -7,11 +7,12 @@ import (
 	"testing"
 )
 
-var endMark = regexp.MustCompile(`,"ends_export":\d+}\n$`)
+// endMarks matches what an export says of how far it goes.
+var endMarks = regexp.MustCompile(`,"ends_export":\d+|,"export_through":\[[^]]*]`)
 
 func startsWith(t *testing.T, export, earlier string) {
 	t.Helper()
-	if !strings.HasPrefix(endMark.ReplaceAllString(export, "}\n"), endMark.ReplaceAllString(earlier, "}\n")) {
+	if !strings.HasPrefix(endMarks.ReplaceAllString(export, ""), endMarks.ReplaceAllString(earlier, "")) {
 		t.Errorf("the export\n%s\ndoes not start with the earlier one\n%s", export, earlier)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
@@ -70,4 +71,71 @@ func TestAnImportThatStopsBeforeARescuesUnsentWritesSaysThatItLacksThem(t *testi
 	s.expectFormerGaps("after it stopped", true)
 	s.importLines(lines...)
 	s.expectFormerGaps("after it was run again", false)
+}
+
+func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
+	t.Parallel()
+	exportOf := func(s *site) []string {
+		return slices.Collect(strings.Lines(s.do(request{path: v1 + "export"}).Body.String()))
+	}
+	importPart := func(s *site, lines []string) {
+		part := strings.Join(lines, "")
+		survey := must(rescue.SurveyOf(strings.NewReader(part)))
+		survey.Partial = true
+		must(rescue.Import(t.Context(), s.api.host, survey, strings.NewReader(part), time.Minute))
+	}
+	first := []string{formerLine(7, 1, 1, "register", `{}`, ""), formerLine(7, 1, 2, "note", `{}`, ""), formerLine(7, 1, 3, "note", `{}`, "")}
+	for name, added := range map[string]string{
+		"in the same term": formerLine(7, 1, 4, "allergy", `{"substance":"latex"}`, ""),
+		"in a later term":  formerLine(8, 2, 1, "allergy", `{"substance":"latex"}`, ""),
+	} {
+		sender, s := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
+		sender.importLines(first...)
+		sender.await(v1+"status", fields{"events": "3"})
+		morning := exportOf(sender)
+		sender.importLines(append(first, added)...)
+		sender.await(v1+"status", fields{"events": "4"})
+		evening := exportOf(sender)
+		importPart(s, evening[:2])
+		s.importLines(morning...)
+		s.expectFormerGaps("with the last record "+name+", after an older export", true)
+		s.importLines(evening...)
+		s.expectFormerGaps("with the last record "+name+", after the whole one", false)
+	}
+}
+
+// fromDamagedDisk is a whole export of the first records of a term, which says that its disk may have had more.
+func fromDamagedDisk(lines []string) []string {
+	term := must(rescue.SurveyOf(strings.NewReader(lines[0]))).Extent[0].Term
+	gaps := export.Gaps{Unnamed: []event.Position{export.RestAfter(term)}}
+	return marked(append([]string{string(gaps.AddTo([]byte(lines[0])))}, lines[1:]...)...)
+}
+
+func notesOfATerm(n int) (lines []string) {
+	for seq := 1; seq <= n; seq++ {
+		lines = append(lines, formerLine(7, 1, seq, "note", `{}`, ""))
+	}
+	return lines
+}
+
+func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(fromDamagedDisk(notesOfATerm(3))...)
+	s.importLines(marked(notesOfATerm(2)...)...)
+	s.expectFormerGaps("after a shorter export", true)
+	s.importLines(marked(notesOfATerm(4)...)...)
+	s.expectFormerGaps("after a longer one", false)
+}
+
+// Nothing in a damaged disk's export says how much it lost, so no later file can show that it has all of that.
+func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
+	t.Parallel()
+	s, all := newSite(t, 3, server.Config{}), notesOfATerm(5)
+	s.importLines(fromDamagedDisk(all[:2])...)
+	s.expectFormerGaps("after the damaged disk's export", true)
+	s.importLines(marked(all[:3]...)...)
+	var gaps int
+	check(s.api.do(t.Context(), func(core *server.Server) { gaps = core.FormerGaps().Len() }))
+	knownbug.Expect(t, "N3800", gaps > 0, "the site has 3 of %d records, and knows of no gap", len(all))
 }

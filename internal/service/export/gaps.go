@@ -21,6 +21,7 @@ const (
 	mostKeptOut = 100
 	mostNotices = 40
 	mostSpells  = 40
+	mostTerms   = 50
 	// MostNamedWrites bounds the writes in each list of ranges.
 	MostNamedWrites = 1 << 20
 )
@@ -37,6 +38,10 @@ type Gaps struct {
 	Unnamed []event.Position `json:"missing_unnamed"`
 	// FormerWrites is the same for the made-up terms in Inherited.
 	FormerWrites []StoodFor `json:"former_missing_writes"`
+	// Through is the last position that the file has in each of its last terms, and Unplaced its writes that have none.
+	// They say what is not in it if it is cut.
+	Through  []event.Position `json:"export_through"`
+	Unplaced [][2]event.ID    `json:"export_unplaced"`
 	// Unused is positions that hold no record, and are no gaps. If they are many, the next lines have the rest.
 	Unused [][2]event.Position `json:"unused_positions"`
 	// Spells is when records may have been lost with no trace.
@@ -68,6 +73,7 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 		Own: lastOf(own), Inherited: lastOf(inherited), Writes: endsOf(omitted.Lacked, mostRanges),
 		Held: endsOf(omitted.Held, mostKeptOut), Rejected: endsOf(omitted.Rejected, mostKeptOut),
 		Notices: tail(omitted.Notices, mostNotices),
+		Through: tail(lastOf(omitted.Listed), mostTerms), Unplaced: endsOf(omitted.Unplaced, mostRanges),
 	}
 	for _, phone := range tail(omitted.Phones, mostKeptOut) {
 		g.Phones = append(g.Phones, fmt.Sprintf("%08x", uint32(phone)))
@@ -145,6 +151,8 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
 	b = appendList(b, "missing_unnamed", g.Unnamed, jsontext.AppendPosition)
+	b = appendList(b, "export_through", g.Through, jsontext.AppendPosition)
+	b = appendPairs(b, "export_unplaced", g.Unplaced, jsontext.AppendID)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
 	b = appendPairs(b, "unused_positions", g.Unused, jsontext.AppendPosition)
 	b = appendList(b, "blind_spells", g.Spells, appendJSON)

@@ -157,3 +157,20 @@ func TestARescueReadsEveryEnrolmentThatADeviceHasInTheSite(t *testing.T) {
 		t.Errorf("once it has retired from the first site it gives %+v and %v", history, err)
 	}
 }
+
+func TestACutRescueNamesAllThatItLacks(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal")
+	page := site.Stamp(site.Write(0, "a"), site.Write(0, "b"))
+	unsent := []event.Event{site.Write(0, "c"), site.Write(0, "d")}
+	_, export, _ := merge(t, phoneOf(site, 0, unsent, page))
+	firstLine, _, _ := strings.Cut(export, "\n")
+	survey, err := SurveyOf(strings.NewReader(firstLine + "\n"))
+	must(t, err)
+	if extent := survey.Extent.Minus(survey.Unnamed); !slices.Equal(extent, event.Spans{page.Seal.Span()}) {
+		t.Errorf("it is known to go through %v", extent)
+	}
+	want := stretch.RangesOf(stretch.Only(unsent[0].ID), stretch.Only(unsent[1].ID))
+	if len(survey.FormerLocked) != 1 || !slices.Equal(survey.FormerLocked[0].IDs, want) {
+		t.Errorf("it awaits the writes %v", survey.FormerLocked)
+	}
+}

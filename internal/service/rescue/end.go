@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
@@ -93,10 +94,41 @@ func (s *Survey) noteUnplaced(ids stretch.Ranges, number uint32) {
 	}
 }
 
-// restsBrought picks the gaps that stand for the rest of a site's history, where this file is a whole export that goes as far.
-func (s *Survey) restsBrought(gaps event.Spans) event.Spans {
-	return slices.DeleteFunc(slices.Clone(gaps), func(gap event.Span) bool {
-		reaches := func(own event.Span) bool { return export.RestAfter(own.Term).Term == gap.Term }
-		return s.End != EndWhole || len(s.Unnamed) > 0 || !slices.ContainsFunc(s.Extent, reaches)
-	})
+// restsBrought picks the gaps that stand for the rest of an earlier file, where this one is a whole export that goes as far as
+// that one was known to go: to the end of its last term, and through every position that is still missing.
+func (s *Survey) restsBrought(gaps event.Spans, imports *roster.Roster) (brought event.Spans) {
+	if s.End != EndWhole || len(s.Unnamed) > 0 {
+		return nil
+	}
+	accounted := s.Extent
+	for _, own := range s.Extent {
+		accounted = accounted.Union(event.Spans{export.RestAfter(own.Term).Span()})
+	}
+	for _, locked := range imports.LockedWrites() { // each of those closes when its write comes
+		accounted = accounted.Union(gaps.OfTerm(locked.StandIns))
+	}
+	for _, own := range s.Extent {
+		rest := gaps.OfTerm(export.RestAfter(own.Term).Term)
+		if beyond := imports.ImportedWith(rest).Minus(accounted); len(beyond.Intersect(gaps))+len(beyond.OfTerm(own.Term)) == 0 {
+			brought = brought.Union(rest)
+		}
+	}
+	return brought
+}
+
+// omittedIfCut is what a rescue's file omits, with what it has.
+func (h *History) omittedIfCut() (history.Omitted, error) {
+	omitted, known := h.omitted, h.view.Known()
+	stamped := known.Minus(known.OfTerm(h.unsent))
+	omitted.Listed = stamped.Minus(h.view.Lacks(stamped)).Minus(omitted.Unused)
+	for e, err := range h.view.HeldExcept(stamped) {
+		if err != nil {
+			return omitted, err
+		}
+		omitted.Unplaced.Add(e.ID)
+	}
+	for i := range h.review {
+		omitted.Unplaced.Add(h.review[i].ID)
+	}
+	return omitted, nil
 }

@@ -69,7 +69,7 @@ func (im *importer) recordEnd(ctx context.Context) error {
 	err := im.site.Do(ctx, func(s *server.Server) {
 		gaps := s.FormerGaps()
 		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(im.survey.Unused).Union(s.UnlockedSince())
-		record.Found = record.Found.Intersect(gaps).Union(im.survey.restsBrought(gaps))
+		record.Found = record.Found.Intersect(gaps).Union(im.survey.restsBrought(gaps, s.Roster()))
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0 ||

@@ -81,10 +81,10 @@ type Origin struct {
 func SurveyOf(file io.Reader) (Survey, error) {
 	survey := Survey{Wristbands: map[string]*Wristband{}, Bags: map[string]*Wristband{}}
 	authors := map[event.PhoneID]bool{0: true} // outside systems are no sign of which site it is
-	var positions, stamps, reviewStamps, former []event.Span
+	var positions, stamps, reviewStamps, former, through []event.Span
 	reached := map[event.Term]uint32{}
 	var marks marksMet
-	var unplaced stretch.Ranges
+	var unplaced, promised stretch.Ranges
 	var highest, lastStamped event.Term
 	for line, err := range Lines(file) {
 		if err != nil {
@@ -93,6 +93,12 @@ func SurveyOf(file io.Reader) (Survey, error) {
 		survey.Events++
 		highest = max(highest, line.Position.Term)
 		marks.add(line.marks)
+		for _, at := range line.gaps.Through {
+			through = append(through, event.Span{Term: at.Term, From: 1, To: at.Seq})
+		}
+		if len(line.unplaced) > 0 {
+			promised = promised.Union(line.unplaced)
+		}
 		if line.ForReview || line.unstamped() {
 			unplaced.Add(line.ID)
 		} else {
@@ -133,6 +139,7 @@ func SurveyOf(file io.Reader) (Survey, error) {
 	}
 	if survey.End = marks.end(survey.Events); survey.End == EndCut {
 		survey.Unnamed = append(survey.Unnamed, export.RestAfter(cmp.Or(lastStamped, highest)).Span())
+		survey.Extent, unplaced = append(survey.Extent, through...), unplaced.Union(promised)
 	}
 	survey.noteUnplaced(unplaced, highest.Number()+1)
 	survey.Unnamed = event.SpansOf(survey.Unnamed...)

@@ -16,6 +16,7 @@ import (
 	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/host/phonehost/lines"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -33,7 +34,11 @@ func (h *History) WriteLines(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	var line []byte
 	lines, marked := 0, export.NewMarker(out)
-	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), h.omitted)
+	omitted, err := h.omittedIfCut()
+	if err != nil {
+		return err
+	}
+	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), omitted)
 	if len(h.Unnamed) > 0 {
 		gaps.Unnamed = []event.Position{{Term: export.MadeUpTerm(h.omitted.NextTerm, h.Unnamed), Seq: 1}}
 	}
@@ -54,7 +59,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		_, err := marked.Write(line)
 		return err
 	}
-	err := h.view.History(func(e *event.Entry) error { return write(e, "}\n") })
+	err = h.view.History(func(e *event.Entry) error { return write(e, "}\n") })
 	for i := 0; i < len(h.review) && err == nil; i++ {
 		err = write(&h.review[i], `,"for_review":true}`+"\n")
 	}
@@ -88,6 +93,7 @@ type Line struct {
 	formerLocked []roster.LockedWrites // likewise
 	keptOut      roster.KeptOut        // likewise
 	blindSpells  []roster.BlindSpell   // likewise
+	unplaced     stretch.Ranges        // likewise
 	unused       event.Spans           // on its first lines
 	marks        export.Marks
 	orderNotes   event.Fields
@@ -168,7 +174,7 @@ func parseLine(raw lines.Line) (Line, error) {
 	if in.ID == (event.ID{}) || !in.Position.Span().Valid() {
 		return Line{}, errors.New(`it has no "id" or no "position", so it is not from an export`)
 	}
-	if slices.ContainsFunc(slices.Concat(in.Former, in.Again, in.Own, in.Inherited, in.Unnamed, []event.Position{in.Position}), impossible) {
+	if slices.ContainsFunc(slices.Concat(in.Former, in.Again, in.Own, in.Inherited, in.Unnamed, in.Through, []event.Position{in.Position}), impossible) {
 		return Line{}, errors.New("it names a position that no server could have given")
 	}
 	line := Line{
@@ -200,6 +206,9 @@ func parseLine(raw lines.Line) (Line, error) {
 		return Line{}, err
 	}
 	if line.unused, err = positionsIn("unused_positions", in.Unused); err != nil {
+		return Line{}, err
+	}
+	if line.unplaced, err = rangesIn("export_unplaced", in.Unplaced); err != nil {
 		return Line{}, err
 	}
 	line.Event, err = in.event(w)
