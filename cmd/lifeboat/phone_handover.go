@@ -91,9 +91,12 @@ func handoverOf(dir string) ([]byte, error) {
 	}
 	defer st.Close()
 	p, err := phone.Open(st, phone.Config{LeaveUnreadableWrites: true}) // its note of a new boot stays in memory
-	if errors.Is(err, phone.ErrNotEnrolled) && !phone.LostIdentity(st) {
+	switch {
+	case errors.Is(err, phone.ErrNotEnrolled) && phone.LostIdentity(st):
+		return nil, errors.New("it is damaged, or is a copy that was stopped, and no longer says which phone it is")
+	case errors.Is(err, phone.ErrNotEnrolled):
 		return nil, nil
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	var file bytes.Buffer

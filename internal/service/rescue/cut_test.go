@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/rescue/bundle"
+	"lifeboat/internal/service/verify"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -173,4 +174,33 @@ func TestACutRescueNamesAllThatItLacks(t *testing.T) {
 	if len(survey.FormerLocked) != 1 || !slices.Equal(survey.FormerLocked[0].IDs, want) {
 		t.Errorf("it awaits the writes %v", survey.FormerLocked)
 	}
+}
+
+func TestAnEnrolmentThatHasOnlyItsKeysIsNotTakenForABlankOne(t *testing.T) {
+	laptop, colleague := t.TempDir(), t.TempDir()
+	second := filepath.Join(laptop, "sites", "lifeboat-site-2")
+	enrolIn(t, laptop, trust.Key{1}, 1)
+	enrolIn(t, second, trust.Key{2}, 2)
+	enrolIn(t, colleague, trust.Key{2}, 4)
+	blank, err := folder.OpenPhone(filepath.Join(laptop, "sites", "lifeboat-site-3"), diskstore.Options{NoSync: true})
+	must(t, err)
+	must(t, blank.Close())
+	expect := func(events int, cut bool) {
+		t.Helper()
+		if history, err := Read([]string{laptop, colleague, colleague}, nil); err != nil || history.Events != events || history.HasGaps() != cut {
+			t.Errorf("cut is %t, and a rescue gives %+v and %v", cut, history, err)
+		}
+		if report, err := verify.Folder(laptop, nil); err != nil || len(report.Damage) > 0 != cut {
+			t.Errorf("cut is %t, and verify gives %+v and %v", cut, report, err)
+		}
+	}
+	expect(6, false)
+	files, err := filepath.Glob(filepath.Join(second, "phone", "*"))
+	must(t, err)
+	for _, file := range files {
+		if !strings.HasPrefix(filepath.Base(file), "key-") {
+			must(t, os.Remove(file))
+		}
+	}
+	expect(4, true)
 }

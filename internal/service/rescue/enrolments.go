@@ -35,9 +35,12 @@ func enrolmentsOf(paths []string, k *kit.Kit) (own, foreign []string, _ error) {
 	sites := sitesOf(slices.Concat(devices...), k)
 	site, err := commonSite(devices, sites, k)
 	for _, dirs := range devices {
-		joined := slices.ContainsFunc(dirs, func(dir string) bool { return sites[dir] == site })
+		joined := slices.ContainsFunc(dirs, func(dir string) bool {
+			of, known := sites[dir]
+			return known && (of == site || of == trust.Key{})
+		})
 		for _, dir := range dirs {
-			if other, known := sites[dir]; known && joined && other != site {
+			if other, known := sites[dir]; known && joined && other != site && other != (trust.Key{}) {
 				foreign = append(foreign, dir)
 			} else {
 				own = append(own, dir)
@@ -47,7 +50,7 @@ func enrolmentsOf(paths []string, k *kit.Kit) (own, foreign []string, _ error) {
 	return own, foreign, err
 }
 
-// sitesOf leaves out what cannot be read, which is reported when its records are wanted.
+// sitesOf leaves out blank stores and unreadable files. A store that has lost the name of its site may be of any, and has the zero key.
 func sitesOf(paths []string, k *kit.Kit) map[string]trust.Key {
 	sites := map[string]trust.Key{}
 	var files *consent
@@ -60,7 +63,9 @@ func sitesOf(paths []string, k *kit.Kit) map[string]trust.Key {
 			b, _ := readPhone(path, *files)
 			site = b.Site
 		} else if st, err := folder.ReadStore(path, nil); err == nil {
-			site, _ = phone.SiteOf(st)
+			if site, err = phone.SiteOf(st); err != nil && phone.LostIdentity(st) {
+				sites[path] = trust.Key{}
+			}
 			_ = st.Close() // it was only read
 		}
 		if site != (trust.Key{}) {
@@ -80,7 +85,7 @@ func commonSite(devices [][]string, sites map[string]trust.Key, k *kit.Kit) (sit
 	for _, dirs := range devices {
 		met := map[trust.Key]bool{}
 		for _, dir := range dirs {
-			if of, known := sites[dir]; known {
+			if of := sites[dir]; of != (trust.Key{}) {
 				choices = append(choices, fmt.Sprintf("%s (site %s)", folder.Alone(dir), kit.Code(of)))
 				met[of] = true
 			}

@@ -64,7 +64,7 @@ func TestAPhoneThatLostPowerWhileErasingItselfIsPassedOver(t *testing.T) {
 	st, err := folder.OpenPhone(dir, diskstore.Options{})
 	must(t, err)
 	must(t, errors.Join(phone.Create(st, wire.Invitation{}, rand.Reader), st.Sync(), st.Close()))
-	for _, pattern := range []string{"[^k]*", "key-*"} { // its keys go last
+	for _, pattern := range []string{"[^ks]*", "key-*", "synced"} { // its keys go after its records, and a blank manifest last
 		files, err := filepath.Glob(filepath.Join(dir, "phone", pattern))
 		must(t, err)
 		for _, file := range files {
@@ -72,6 +72,10 @@ func TestAPhoneThatLostPowerWhileErasingItselfIsPassedOver(t *testing.T) {
 			if _, err = Read([]string{dir}, nil); err != nil && !errors.Is(err, errEmpty) {
 				t.Errorf("once %s has gone, it would stop a rescue: %v", filepath.Base(file), err)
 			}
+		}
+		if pattern == "[^ks]*" {
+			must(t, diskstore.Empty(filepath.Join(dir, "phone"), func(string) bool { return true }))
+			_, err = Read([]string{dir}, nil)
 		}
 		if !errors.Is(err, errEmpty) {
 			t.Errorf("without %v it gives %v", files, err)

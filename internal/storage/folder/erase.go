@@ -5,10 +5,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
-	"lifeboat/internal/storage/durable"
+	"lifeboat/internal/storage/store/diskstore"
 )
 
 // ChartsOf is where the app keeps the chart cache of the phone whose folder is dir. It is laid out as a phone's folder is.
@@ -35,13 +34,9 @@ func EraseCharts(dir string) error {
 // eraseStore destroys the key last, so that a power cut never leaves records that the phone cannot open to erase again.
 func eraseStore(dir string) error {
 	path := filepath.Join(dir, phoneDir)
-	entries, err := os.ReadDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	isKey := func(entry fs.DirEntry) bool { return strings.HasPrefix(entry.Name(), "key-") }
-	for _, entry := range slices.DeleteFunc(entries, isKey) {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
-	}
-	return errors.Join(err, durable.SyncDir(path), KeyFilesOf(dir).Destroy(), os.RemoveAll(path))
+	isKey := func(name string) bool { return strings.HasPrefix(name, "key-") }
+	return errors.Join(diskstore.Empty(path, isKey), KeyFilesOf(dir).Destroy(), os.RemoveAll(path))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"lifeboat/internal/storage/store/cryptstore"
 	"lifeboat/internal/storage/store/diskstore"
@@ -20,6 +21,8 @@ func OpenPhoneWith(keys KeyStore, dir string, options diskstore.Options) (*Store
 	if IsServer(dir) {
 		return nil, fmt.Errorf("%s is a server's folder; a phone needs a folder of its own", dir)
 	}
+	hasKey := slices.ContainsFunc(keyFileNames, func(name string) bool { return exists(filepath.Join(dir, phoneDir), name) })
+	options.MarkBlank = !options.ReadOnly || hasKey // an erasure destroys the keys before the manifest
 	beneath, err := openFiles(filepath.Join(dir, phoneDir), options)
 	if err != nil {
 		return nil, explainLock(err, dir, "phone")

@@ -24,7 +24,7 @@
 //
 //   - `NNNNNNNN-SSSSSSSSSSSSSSSS.v1`: A segment: its number and its 8-byte random salt in hex, then the format's version. A
 //     folder with another version is refused.
-//   - `synced`: The manifest.
+//   - `synced`: The manifest. A phone has one even before its first record.
 //   - `vital`: On a phone, second copies of the older blocks of its list of forms.
 //   - `index1`: On a server with over 32 MB, a snapshot.
 //   - `lock`: Locked by the owning process, as is the folder itself.

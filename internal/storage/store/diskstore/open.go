@@ -20,6 +20,7 @@ func Open(dir string, options Options) (*Store, error) {
 	s.index.spillable = options.Spillable
 	s.index.spilledSums = map[string]uint32{}
 	s.whole = options.Whole
+	s.markBlank = options.MarkBlank
 	s.snapshotFrom = options.SnapshotFrom
 	s.budget.Store(options.Budget)
 	s.folder.noSync.Store(options.NoSync)
@@ -52,9 +53,13 @@ func (s *Store) own() error {
 	if err != nil {
 		return err
 	}
-	unproven, err := s.replay(labels, s.readManifest())
+	m := s.readManifest()
+	unproven, err := s.replay(labels, m)
 	if err != nil {
 		return err
+	}
+	if s.markBlank && m.absent && len(labels) == 0 {
+		_ = s.folder.overwrite(manifestName, encodeManifest(&s.index), true) // a full disk must still open
 	}
 	return s.secure(unproven)
 }

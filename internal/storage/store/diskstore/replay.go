@@ -70,7 +70,7 @@ func (s *Store) replay(labels []label, m manifest) (unproven []byte, err error) 
 		s.report(&segment{label: l}, fileMissing)
 		holed = holed || l.number < s.number
 	}
-	if m.absent && len(labels) > 0 && s.lock == nil { // an owner writes it again
+	if m.absent && (len(labels) > 0 || s.markBlank) && s.lock == nil { // an owner writes it again
 		s.damage = append(s.damage, manifestName+": "+fileMissing+", so others may be too, as in a copy that was stopped")
 	}
 	s.index.dropCompacted(restored)

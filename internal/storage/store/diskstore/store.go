@@ -21,6 +21,9 @@ type Options struct {
 	// ReadOnly takes no lock and changes no file. It shows the folder as it was when opened,
 	// even while its owner is writing.
 	ReadOnly bool
+	// MarkBlank has an owner write a manifest before it has any record, and a reader expect one. A blank store is then
+	// not like a copy that was stopped before its first segment.
+	MarkBlank bool
 	// Whole has an owner fail if a file gives read errors, where it would otherwise go on without some records.
 	Whole bool
 	// Revertible, if it is set, picks the keys whose older value is better than none, should damage destroy the newest.
@@ -45,13 +48,14 @@ type Options struct {
 
 // A Store is a store.Store in a folder.
 type Store struct {
-	folder  folder
-	lock    io.Closer          // nil when read-only
-	pinned  map[label]*os.File // when read-only: every segment, held open against the owner's compaction
-	whole   bool               // as in Options
-	tries   int                // how often it has waited for a file to become readable
-	budget  atomic.Int64
-	tidying atomic.Bool // a goroutine is waiting to tidy
+	folder    folder
+	lock      io.Closer          // nil when read-only
+	pinned    map[label]*os.File // when read-only: every segment, held open against the owner's compaction
+	whole     bool               // as in Options
+	markBlank bool
+	tries     int // how often it has waited for a file to become readable
+	budget    atomic.Int64
+	tidying   atomic.Bool // a goroutine is waiting to tidy
 
 	snapshotFrom int64       // as in Options
 	unchecked    []unchecked // what Open took from a snapshot
