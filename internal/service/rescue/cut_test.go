@@ -20,6 +20,7 @@ import (
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/rescue/bundle"
+	"lifeboat/internal/service/verify"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store/diskstore"
 )
@@ -156,4 +157,50 @@ func TestARescueReadsEveryEnrolmentThatADeviceHasInTheSite(t *testing.T) {
 	if history, err := Read([]string{laptop}, nil); err != nil || history.Events != 6 {
 		t.Errorf("once it has retired from the first site it gives %+v and %v", history, err)
 	}
+}
+
+func TestACutRescueNamesAllThatItLacks(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal")
+	page := site.Stamp(site.Write(0, "a"), site.Write(0, "b"))
+	unsent := []event.Event{site.Write(0, "c"), site.Write(0, "d")}
+	_, export, _ := merge(t, phoneOf(site, 0, unsent, page))
+	firstLine, _, _ := strings.Cut(export, "\n")
+	survey, err := SurveyOf(strings.NewReader(firstLine + "\n"))
+	must(t, err)
+	if extent := survey.Extent.Minus(survey.Unnamed); !slices.Equal(extent, event.Spans{page.Seal.Span()}) {
+		t.Errorf("it is known to go through %v", extent)
+	}
+	want := stretch.RangesOf(stretch.Only(unsent[0].ID), stretch.Only(unsent[1].ID))
+	if len(survey.FormerLocked) != 1 || !slices.Equal(survey.FormerLocked[0].IDs, want) {
+		t.Errorf("it awaits the writes %v", survey.FormerLocked)
+	}
+}
+
+func TestAnEnrolmentThatHasOnlyItsKeysIsNotTakenForABlankOne(t *testing.T) {
+	laptop, colleague := t.TempDir(), t.TempDir()
+	second := filepath.Join(laptop, "sites", "lifeboat-site-2")
+	enrolIn(t, laptop, trust.Key{1}, 1)
+	enrolIn(t, second, trust.Key{2}, 2)
+	enrolIn(t, colleague, trust.Key{2}, 4)
+	blank, err := folder.OpenPhone(filepath.Join(laptop, "sites", "lifeboat-site-3"), diskstore.Options{NoSync: true})
+	must(t, err)
+	must(t, blank.Close())
+	expect := func(events int, cut bool) {
+		t.Helper()
+		if history, err := Read([]string{laptop, colleague, colleague}, nil); err != nil || history.Events != events || history.HasGaps() != cut {
+			t.Errorf("cut is %t, and a rescue gives %+v and %v", cut, history, err)
+		}
+		if report, err := verify.Folder(laptop, nil); err != nil || len(report.Damage) > 0 != cut {
+			t.Errorf("cut is %t, and verify gives %+v and %v", cut, report, err)
+		}
+	}
+	expect(6, false)
+	files, err := filepath.Glob(filepath.Join(second, "phone", "*"))
+	must(t, err)
+	for _, file := range files {
+		if !strings.HasPrefix(filepath.Base(file), "key-") {
+			must(t, os.Remove(file))
+		}
+	}
+	expect(4, true)
 }
