@@ -136,3 +136,6 @@ Of 186 paused runs, three failed. Two were a WebRTC handshake that counted a pau
 
 "Shares: they do not show that their positions exist" passed on `9993d0f5` only because its search met seed 2965, which breaks the same promise with no mutation at all. Its stored story had stopped catching it, since a checkpoint now shows those positions a moment later.
 When that seed drifted, the search ran out after ten minutes. The mutant now has a story that was written for it: 18 seeds of 300 catch it, and none fails without it.
+
+That fault is not explained. On `9993d0f5`, a replacement that still lacked position 145 of an earlier term gave a phone its receipt for 146, and the checker found that too few phones could name 145. The same story has not failed in 300 seeds since, and ten minutes did not shrink it.
+`soak -draw 2965` on that commit prints the story.

@@ -43,6 +43,8 @@ Where a right change had broken a script's set-up, a copy was adapted, and its v
 
 The project's tests were matched by their names and by the bugs' entries. They were not run against the old bugs.
 
+That warning is back ([N3831](bugs/N3831-no-warning-of-expired-blood-with-a-lost-date.md)).
+
 ## Is each changed check as strict as before?
 
 These are the tests, judges and scripts that were changed or deleted between `9993d0f5` and `04bb5d09`. A planted fault was built in through an overlay.
@@ -71,3 +73,5 @@ These are the tests, judges and scripts that were changed or deleted between `99
 | `alarm`, `doses` and `sites.test.js`; the other helpers in `web/test` | They measure the element that is on the screen, and keep programs' logs. | As strict |
 | `scripts/test`, `scripts/race` | Each kind of test has the machine to itself. | The same tests, with the same limits |
 | All others | Cases were only added. | Stricter |
+
+Since this reading, `goOn` fails on a danger that the first press left out, and only a pause during the rehearsal excuses its new term. The `rtc` test is still looser in time.

@@ -201,19 +201,22 @@ export class Phone {
 
   /**
    * Goes past the findings that the open form shows, in any language, with a reason if it has a danger. The press checks
-   * again, and rightly stops at any finding that is new, as when the server has fallen silent meanwhile.
+   * again, and rightly stops at a new question, as when the server has fallen silent meanwhile. A new danger was missed at first.
    */
   async goOn(reason = "The doctor has decided") {
     const footer = this.page.locator("#screen footer");
     const findings = footer.locator(".finding");
     await findings.first().waitFor().catch(this.#explain);
+    const dangers = footer.locator(".finding.danger");
+    const atFirst = await dangers.count();
     const read = new Set();
     for (let shown = await findings.allTextContents(); shown.some((text) => !read.has(text));) {
       for (const text of shown) read.add(text);
-      if (await footer.locator(".finding.danger").count()) await footer.getByRole("textbox").fill(reason);
+      if (atFirst > 0) await footer.getByRole("textbox").fill(reason);
       await this.press(await footer.getByRole("button").innerText());
       await this.page.locator("#screen form > [inert]").waitFor({ state: "detached" }).catch(this.#explain);
       shown = await findings.allTextContents();
+      assert.ok((await dangers.count()) <= atFirst, `a danger is new: ${shown.join(" ")}`);
     }
   }
 

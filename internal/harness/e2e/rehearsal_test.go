@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -52,6 +53,7 @@ func TestARehearsalRestsOnThePhonesAloneAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	const writes = 640
 	_, server, phones := siteInShares(t, writes)
+	logged := len(server.stderr.String())
 	before := server.await("whole", writes)
 	term := server.term()
 	if got := server.rehearse(); !got.Matches || got.Phones != 6 || got.Entries != writes || got.Seconds == 0 || len(got.Lost) > 0 {
@@ -61,7 +63,7 @@ func TestARehearsalRestsOnThePhonesAloneAndChangesNothing(t *testing.T) {
 		t.Errorf("the site went from %+v to %+v", before, after)
 	}
 	if server.term() != term { // only a pause may have changed it
-		server.awaitLog("has stood still")
+		eventually(t, "the log tells of a new pause", func() bool { return strings.Contains(server.stderr.String()[logged:], "has stood still") })
 	}
 	if _, err := os.Stat(filepath.Join(server.dir, "scratch")); err == nil {
 		t.Error("the scratch copy is still there")
