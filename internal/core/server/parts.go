@@ -196,7 +196,7 @@ func (s *Server) load(members *roster.Roster, runs *runstore.Store) {
 func (s *Server) loadReview() {
 	r := &s.rebuild
 	r.review = review.OpenQueue(s.history, s.store)
-	r.review.Gathering = func() bool { return s.gathering() || s.LastCheckDue() }
+	r.review.Gathering = func() bool { return s.cfg.Mirrored == nil && s.takingIn() || s.LastCheckDue() }
 	r.voucher = review.NewVoucher(s.history)
 	r.writers = review.NewWriters(s.history)
 	r.salvager = review.NewSalvager(s.history, s.clients, r.review)

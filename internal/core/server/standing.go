@@ -25,7 +25,12 @@ func (s *Server) gathering() bool {
 	if s.cfg.Mirrored != nil { // its copy is all that there is, and its leader has called the roll
 		return false
 	}
-	if !s.roll.Review() || s.rebuild.review.Unwrapping() {
+	return !s.roll.Review() || s.takingIn()
+}
+
+// takingIn reports whether anything is still being fetched or filed. That ends by itself, even if no more phones answer.
+func (s *Server) takingIn() bool {
+	if s.rebuild.review.Unwrapping() {
 		return true
 	}
 	if s.terms.Open() == 0 {

@@ -19,7 +19,7 @@ const MaxListed = 2048
 type Queue struct {
 	// Unbounded lifts the limit on its size, for a rescue, which has only memory to fill.
 	Unbounded bool
-	// Gathering reports whether more of the history is about to come. It may be nil.
+	// Gathering reports whether more of the history is on its way. A wait for phones does not count. It may be nil.
 	Gathering func() bool
 
 	history *history.History

@@ -16,8 +16,8 @@ func (q *Queue) Waiting() []event.ID {
 	return slices.DeleteFunc(q.IDs(), func(id event.ID) bool { return q.history.Roster.Rejected(id) || onItsWay(id) })
 }
 
-// acceptedAndComing gives a test for the events that were accepted, while the history that has them may yet come. One whose
-// stamp died with its server is listed again after that.
+// acceptedAndComing gives a test for the events that were accepted, while history that may have them is on its way. One whose
+// stamp or body died with its server is listed again after that.
 func (q *Queue) acceptedAndComing() func(event.ID) bool {
 	gathering := sync.OnceValue(func() bool { return q.Gathering != nil && q.Gathering() })
 	return func(id event.ID) bool { return q.history.Roster.Accepted(id) && !q.Entering(id) && gathering() }
