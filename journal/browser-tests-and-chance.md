@@ -41,7 +41,7 @@ The last cause showed late in these runs, so rarer ones may well remain.
 
 ## A second failure: the shared disk
 
-CI then failed in `bedside.test.js`, on a fresh machine, and its output was lost. That file is among the first twelve, which started just after apt and the builds.
+CI then failed in `bedside.test.js` ("order sets, critical limits and the bar of buttons"), on a fresh machine, and its output was lost. That file is among the first twelve, which started just after apt and the builds.
 
 | Guess | Test | Result |
 | --- | --- | --- |
