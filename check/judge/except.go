@@ -29,6 +29,7 @@ var (
 	soMany = anyOf(
 		`(\d+) missing entries, written off$`,
 		`(\d+) pictures that have not arrived$`,
+		`(\d+) pictures that phones took, and have not handed over$`,
 		`(\d+) missing pictures, written off$`,
 		`(\d+) missing entries that are in the mission's archive;`,
 		`(\d+) entries of a former site that are not here;`,
