@@ -121,3 +121,27 @@ func TestAReferralWithNoDischargeIsListedUntilStaffSayMore(t *testing.T) {
 		}
 	}
 }
+
+func TestADepartureAfterMoreCareIsNotDatedByTheFirst(t *testing.T) {
+	for _, c := range []struct {
+		paperwork     bool // the care names the stay that has ended
+		outcome, want string
+	}{
+		{false, "transferred", "B|B|B|39"}, {true, "transferred", "B|B|B|39"}, {false, "home", "B|B|B|36"}, {true, "home", "B|36||"},
+	} {
+		s := clinictest.New()
+		stay := s.Write(1, "P", "register", `{"admit":true,"age":30,"sex":"male","ward":"A","bed":"1","report_items":["5"]}`)
+		s.Now = at(2, 10, 0)
+		s.Write(1, "P", "discharge", `{"outcome":"home"}`)
+		s.Now = at(4, 10, 0)
+		named := ""
+		if c.paperwork {
+			named = fmt.Sprintf(`,"stay":%q`, stay)
+		}
+		s.Write(1, "P", "vitals", `{"pulse":120%s}`, named)
+		s.Write(1, "P", "discharge", `{"outcome":%q%s}`, c.outcome, named)
+		if got := daysOf(s); got != c.want {
+			t.Errorf("%+v gives %q", c, got)
+		}
+	}
+}

@@ -30,9 +30,13 @@ func (s *Stay) LastKnown() *Ending { return cmp.Or(s.LaterDeath, s.Ending) }
 
 // end works out how a stay that has ended did so. It is given the chart's deaths, in order of care.
 func (c *Chart) end(s *Stay, deaths record.History) {
-	s.Ending = c.endingOf(s.leavings)
+	var care record.History
+	if len(s.leavings) > 1 {
+		care = record.Tail(slices.DeleteFunc(slices.Clone(s.Records), func(r *record.Record) bool { return !showsPresence(r) }), record.LeastReach)
+	}
+	s.Ending = c.endingOf(s.leavings, care)
 	if Died(s.Discharge) {
-		if death := c.endingOf(deaths); s.Ending != nil && c.diedAfter(death, s.Ending) {
+		if death := c.endingOf(deaths, nil); s.Ending != nil && c.diedAfter(death, s.Ending) {
 			s.LaterDeath = death
 		} else {
 			s.Ending = death
@@ -42,15 +46,15 @@ func (c *Chart) end(s *Stay, deaths record.History) {
 }
 
 // endingOf reads the records of one departure, of which the last gives the outcome. The earliest gives the time,
-// unless one whose author knew of it states another. It is nil if there are none.
-func (c *Chart) endingOf(records record.History) *Ending {
+// unless one whose author knew of it states another, or follows more of the stay's care. It is nil if there are none.
+func (c *Chart) endingOf(records, care record.History) *Ending {
 	if len(records) == 0 {
 		return nil
 	}
 	d := &Ending{Dated: records[0], Told: records.Last()}
 	ticked := map[string]bool{}
 	for _, r := range records {
-		if !r.Untimed() && c.knew(r, d.Dated) {
+		if !r.Untimed() && c.knew(r, d.Dated) || c.leftAgain(r, d.Dated, care) {
 			d.Dated = r
 		}
 		if OutcomeOf(r) != d.Outcome() {
@@ -64,6 +68,15 @@ func (c *Chart) endingOf(records record.History) *Ending {
 		d.Ticks = append(d.Ticks, added...)
 	}
 	return d
+}
+
+// leftAgain reports whether care between two discharges shows that the patient was still here, or back. Care that was filed
+// as paperwork shows that only if the outcome has changed too.
+func (c *Chart) leftAgain(r, earlier *record.Record, care record.History) bool {
+	return r != earlier && slices.ContainsFunc(care, func(between *record.Record) bool {
+		paperwork := c.names.named(between) != nil && between.Untimed() && OutcomeOf(r) == OutcomeOf(earlier)
+		return !paperwork && c.after(between, earlier) && c.after(r, between)
+	})
 }
 
 // diedAfter reports whether a death came after the patient had left. One that is recorded straight after the discharge,
