@@ -37,7 +37,7 @@ func didYouMean(n *name) phrase.Phrase {
 // checkDrug has a danger for each allergy that a drug matches, and asks about whatever kept it from being checked. Each of
 // those questions is asked once on a chart. The order is the one that a dose is under, or nil.
 func (l *List) checkDrug(drug string, o *order) (found finding.List) {
-	name := l.table.drug(drug)
+	name := l.drug(drug)
 	answers := finding.AnswersIn(l.chart.History.Of(record.KindOrder, record.KindDose)...)
 	var questions finding.List
 	var unchecked []string // the allergies that it could not be checked against, since its class is not known
@@ -90,7 +90,7 @@ func (l *List) clash(a allergy, drug, class string, o *order) finding.Finding {
 	f := a.danger()
 	f = f.Worded(phrase.Join(" ", f.Text,
 		phrase.When(class != "", phrase.Say("warning.sameClass", "drug", words.Capital(drug), "class", phrase.Term("class", class)))))
-	if o == nil || !o.Open() || o.drugKey != l.table.drug(drug).key {
+	if o == nil || !o.Open() || o.drugKey != l.drug(drug).key {
 		return f
 	}
 	if decision := l.chart.History.Decision(record.AlertID(record.AlertAllergy, record.History{a.record, o.record})); decision != nil {

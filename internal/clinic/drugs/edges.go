@@ -21,7 +21,7 @@ func (l *List) BearingOn(draft *record.Record) (records record.History) {
 		}
 		return records
 	}
-	key, infusion := l.table.drug(DrugOf(draft)).key, false
+	key, infusion := l.drug(DrugOf(draft)).key, false
 	if o := cmp.Or(l.byID[draft.Ref("stop")], l.byID[OrderOf(draft)]); o != nil {
 		key, infusion = o.drugKey, o.Shape == Infusion
 	}

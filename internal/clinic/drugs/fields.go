@@ -11,12 +11,7 @@ import (
 // Each function here reads one fact of an order or a dose. A version of a FHIR dose takes what it leaves out from earlier ones.
 
 // DrugOf gives the drug that an order or a dose names.
-func DrugOf(r *record.Record) string {
-	return record.Inherited(r, func(r *record.Record) string {
-		drug, _ := withCodedDrug(r)
-		return drug
-	})
-}
+func DrugOf(r *record.Record) string { return codedDrugOf(r).drug }
 
 // OrderOf gives the order that a dose names, or zero.
 func OrderOf(r *record.Record) event.ID {

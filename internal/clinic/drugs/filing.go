@@ -27,6 +27,7 @@ func (l *List) fileDoses() {
 		d.named = d.named || d.order == nil && len(candidates) == 0 && d.wasUnscheduled()
 		for _, o := range candidates {
 			d.CouldBe = append(d.CouldBe, o.ID)
+			o = o.lastSending()
 			o.unfiled = append(o.unfiled, d)
 		}
 		if o := d.order; o != nil {
@@ -76,7 +77,7 @@ func (d *dose) drugKeys() []string {
 // it leaves the dose unfiled and returns the candidates. It remembers in similar which orders have a name like each drug's.
 func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*order) {
 	d.order = l.byID[d.Order]
-	d.name = l.table.drug(d.asOrdered().Drug)
+	d.name = l.drug(d.asOrdered().Drug)
 	if d.named {
 		return nil
 	}

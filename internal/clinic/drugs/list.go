@@ -30,8 +30,10 @@ type Chart struct {
 type List struct {
 	chart           Chart
 	table           *Table
-	orders          []*order // in the order of their writing
-	doses           []*dose  // in the order of their giving
+	aliases         map[string]*name // what a name stands for on this chart, by its key in the table
+	aliased         map[string]*name // the same by each name as it is written, once it has been looked up
+	orders          []*order         // in the order of their writing
+	doses           []*dose          // in the order of their giving
 	allergies       []allergy
 	byID            map[event.ID]*order // struck orders too, since a dose may name one
 	byDrug          map[string][]*order
@@ -65,6 +67,7 @@ type order struct {
 	parted      record.History // its record and its latest dose, if that is on another chart
 	lastVersion *record.Record // the one that it replaced, if FHIR has sent it again
 	restates    *order         // the same, if that had not ended and asked for the same
+	sendings    *sendings      // nil unless FHIR has sent it more than once, unchanged
 	duplicates  []*order       // the corrected versions that asked for the same
 	stops       record.History // the last that staff wrote for it
 
@@ -96,6 +99,7 @@ type allergy struct {
 func Fold(c Chart, table *Table) *List {
 	l := &List{chart: c, table: table, byID: map[event.ID]*order{}, given: map[string][]*dose{}, matches: map[*name][]allergy{}}
 	l.readAllergies()
+	l.readAliases()
 	l.readOrders()
 	l.replaceVersions()
 	l.findDuplicates()
@@ -133,7 +137,7 @@ func (l *List) readAllergies() {
 func (l *List) newOrder(r *record.Record) *order {
 	o := &order{record: r}
 	r.Closely(func() { o.Prescription = ReadOrder(r) })
-	o.name = l.table.drug(o.Drug)
+	o.name = l.drug(o.Drug)
 	o.Text, o.Unchecked, o.drugKey = o.Summary(), !o.name.identified(), o.name.key
 	o.Due, o.DueState = 1, DueNo
 	o.earliest = min(r.At(), r.Written(), cmp.Or(r.Entry.Stamped*1000, r.At()))

@@ -26,8 +26,9 @@ func (l *List) doubtMisdated() {
 			continue
 		}
 		// Its date may be why it is under no order, or the wrong one.
-		for _, o := range append(slices.Clone(record.Tail(l.byDrug[d.name.key], record.LeastReach)), d.order) {
-			if o != nil && (o == d.order || !d.named) && (o.Open() || o.EndsAt != 0 && !o.Stopped) && !l.dosedAfter(o, d.record) {
+		own := d.order.lastSending()
+		for _, o := range append(slices.Clone(record.Tail(l.byDrug[d.name.key], record.LeastReach)), own) {
+			if o != nil && (o == own || !d.named) && (o.Open() || o.EndsAt != 0 && !o.Stopped) && !l.dosedAfter(o, d.record) {
 				l.doubtByClock(o, d.record)
 			}
 		}

@@ -142,8 +142,7 @@ func ReadOrder(r *record.Record) Prescription {
 	p.EveryH = p.readHours("every_h", r.Get("every_h"))
 	p.MinEveryH = p.readHours("min_every_h", r.Get("min_every_h"))
 	p.readPeriod(r.Get("start"), r.Get("end"), r.Zone)
-	_, other := withCodedDrug(r)
-	if unread := words.Joined("; ", r.Field(fhir.Unread), words.Labelled("coded as", other)); unread != "" {
+	if unread := words.Joined("; ", r.Field(fhir.Unread), words.Labelled("coded as", withCodedDrug(r).other)); unread != "" {
 		p.UnreadEvery = words.Joined("; ", p.UnreadEvery, unread)
 		p.unreadFields = words.Joined(", ", p.unreadFields, "timing "+unread)
 	}

@@ -34,7 +34,7 @@ func (l *List) doubtParted() {
 	}
 	for _, r := range slices.SortedFunc(slices.Values(away), record.ByTimeOfCare) {
 		d := newDose(r)
-		if o := l.byID[d.Order]; o != nil && o.Open() && (len(o.doses) == 0 || byGiving(o.doses[len(o.doses)-1], d) < 0) {
+		if o := l.byID[d.Order].lastSending(); o != nil && o.Open() && (len(o.doses) == 0 || byGiving(o.doses[len(o.doses)-1], d) < 0) {
 			o.parted = record.History{o.record, r}
 		}
 	}

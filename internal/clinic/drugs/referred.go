@@ -19,7 +19,7 @@ func (o Order) Course() string { return o.course }
 func (l *List) readCourses() {
 	offered, delays, lastSent := map[string]*name{}, map[string]map[string]bool{}, map[string]string{}
 	for _, offer := range record.Offers(l.chart.History.Covers()...) {
-		offered[offer.Origin] = l.table.drug(DrugOf(offer.Order))
+		offered[offer.Origin] = l.drug(DrugOf(offer.Order))
 		if delays[offer.Course] == nil {
 			delays[offer.Course] = map[string]bool{}
 		}
@@ -169,7 +169,7 @@ func (l *List) doubtReferred() {
 		}
 		cover, made := offer.Cover, offer.Cover.Made()
 		settles := func(d *dose) bool { return d.At > made || d.record.Origin() == "" && d.record.GoesBy(cover) }
-		for _, o := range record.Tail(l.byDrug[l.table.drug(DrugOf(offer.Order)).key], record.LeastReach) {
+		for _, o := range record.Tail(l.byDrug[l.drug(DrugOf(offer.Order)).key], record.LeastReach) {
 			retyped := !o.continues() && o.Shape == offer.Order.Field("shape") && o.Time < made+max(o.interval(), day)
 			if o.Open() && (o.course == offer.Course || retyped) && !o.confirmedAfter(cover) && !slices.ContainsFunc(record.Tail(o.doses, 1), settles) {
 				o.doubt(WhyReferred)

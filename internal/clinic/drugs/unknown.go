@@ -72,11 +72,12 @@ func whomToAsk(hiding []silence.Silence) (names []string) {
 	return names
 }
 
-// lastCare takes an order that was made out of the server's reach to have been shown to any phone that was, too.
+// lastCare goes by the dose alone if there is one, since an order may be sent again after it. It takes an order that
+// was made out of the server's reach to have been shown to any phone that was, too.
 func (o Order) lastCare() care {
 	switch {
 	case o.ownDose != 0:
-		return care{at: max(o.made, min(o.ownDose, o.lastWritten)) - o.lead, dosed: true}
+		return care{at: min(o.ownDose, o.lastWritten) - o.lead, dosed: true}
 	case o.madeAway:
 		return care{}
 	}
@@ -281,10 +282,12 @@ func (o *order) lastKnown() record.History {
 // mayHaveLostDose reports whether a dose at a lost position could be later than the order's last. Orders are kept in more
 // places than doses, so one can also outlive its own page, and a dose that was in it.
 func (l *List) mayHaveLostDose(o *order, loss event.Position) bool {
-	if len(o.doses) == 0 && !o.record.Returned() && l.chart.Site.WrittenOff.Has(o.record.Place()) {
+	known := o.lastKnown()
+	known[0] = o.firstSent().record
+	if len(o.doses) == 0 && !known[0].Returned() && l.chart.Site.WrittenOff.Has(known[0].Place()) {
 		return true
 	}
-	return loss.Seq != 0 && !slices.ContainsFunc(o.lastKnown(), func(r *record.Record) bool { return o.happenedAfter(r, loss) })
+	return loss.Seq != 0 && !slices.ContainsFunc(known, func(r *record.Record) bool { return o.happenedAfter(r, loss) })
 }
 
 // happenedAfter reports whether an order or its dose surely came after whatever is at a lost position. A later stamp is

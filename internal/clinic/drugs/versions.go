@@ -1,6 +1,7 @@
 package drugs
 
 import (
+	"cmp"
 	"slices"
 
 	"lifeboat/internal/clinic/fhir"
@@ -30,12 +31,40 @@ func (l *List) replaceVersions() {
 			}
 			if o.sameRegimen(&earlier.Prescription) && !earlier.Stopped && l.chart.StayEnd(o.record) == l.chart.StayEnd(earlier.record) {
 				o.restates, o.orderedAnew = earlier, orderedAnew
+				o.joinSendings()
 			}
 			earlier.Stopped, earlier.stop, earlier.stoppedAt = true, o.record, o.record.Written()
 			o.lastVersion, earlier.superseded = earlier.record, true
 		}
 		latest[resource] = o
 	}
+}
+
+// sendings are the versions of a FHIR order that only repeat it. Its system may know nothing of the ward's doses, so
+// sending it again ends no doubt about them.
+type sendings struct{ first, last *order }
+
+func (o *order) joinSendings() {
+	if e := o.restates; !o.orderedAnew && !o.movesStartOf(e) {
+		e.sendings = cmp.Or(e.sendings, &sendings{first: e})
+		o.sendings, e.sendings.last = e.sendings, o
+	}
+}
+
+// firstSent gives the earliest version that an order repeats, or the order itself.
+func (o *order) firstSent() *order {
+	if o.sendings == nil {
+		return o
+	}
+	return o.sendings.first
+}
+
+// lastSending gives the latest version that repeats an order, or the order itself. The order may be nil.
+func (o *order) lastSending() *order {
+	if o == nil || o.sendings == nil {
+		return o
+	}
+	return o.sendings.last
 }
 
 // requestID is the id that a FHIR order has in its own system. It is empty for any other order.

@@ -44,6 +44,9 @@ func (t translation) readDosage(dosage gjson.Result) reading {
 	for _, text := range append(each(dosage.Get("additionalInstruction"), named), Text(dosage.Get("patientInstruction"))) {
 		r.readAdvice(text, readWords(text, known))
 	}
+	for _, note := range t.notes() {
+		r.readNote(readWords(note, known), dosage.Get("timing.repeat.boundsPeriod.end").Exists())
+	}
 	r.remarks = append(r.remarks, named(dosage.Get("site")), named(dosage.Get("method")))
 	r.need(!r.asNeeded || dosage.Get("asNeededBoolean").Type != gjson.False)
 	return r
@@ -93,6 +96,18 @@ func (r *reading) readAdvice(text string, said sig) {
 	}
 	r.need(r.timed)
 	r.remarks = append(r.remarks, text)
+}
+
+// readNote has the order agree with a note that is only a length or a condition, such as "For 3 days only". A note may be
+// about the illness, so it never ends a course by itself.
+func (r *reading) readNote(said sig, hasEnd bool) {
+	if said.grasp > remarked || said.givesReason {
+		return
+	}
+	r.need(r.marked || !said.onlyIf)
+	if said.lasts >= 24 {
+		r.need((hasEnd || r.lasts > 0) && r.add(regimen{lasts: said.lasts}))
+	}
 }
 
 // join takes in words that are about the drug.

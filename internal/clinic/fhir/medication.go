@@ -71,7 +71,7 @@ func (t translation) medication() {
 	for _, resource := range t.get("contained").Array() {
 		if code := resource.Get("code"); "#"+resource.Get("id").Str == reference {
 			name = cmp.Or(name, named(code), codedSubstance(code), Concept(code))
-			coded = slices.Concat(coded, []string{Text(code)}, codedNames(code), each(resource.Get("ingredient.#.itemCodeableConcept"), substanceIn))
+			coded = slices.Concat(coded, []string{Text(code)}, codedNames(code), ingredientsOf(resource))
 			break
 		}
 	}
@@ -79,6 +79,22 @@ func (t translation) medication() {
 	if coded = slices.DeleteFunc(coded, func(other string) bool { return other == "" || strings.EqualFold(other, t.own("drug")) }); len(coded) > 0 {
 		t.fields[CodedAs] = coded
 	}
+}
+
+// ingredientsOf names a Medication by its active ingredients, and then by all of them, since any can cause an allergy.
+// Each name is of the whole mixture: one part alone, such as the diluent, would seem to be another drug.
+func ingredientsOf(medication gjson.Result) []string {
+	ingredients := medication.Get("ingredient")
+	active := words.Joined(", ", each(ingredients, func(part gjson.Result) string {
+		if part.Get("isActive").Type == gjson.False {
+			return ""
+		}
+		return substanceIn(part.Get("itemCodeableConcept"))
+	})...)
+	if active == "" {
+		return nil
+	}
+	return slices.Compact([]string{active, words.Joined(", ", each(ingredients.Get("#.itemCodeableConcept"), substanceIn)...)})
 }
 
 // dosing finds the amount, the rate and the route of some dosages. Steps that differ in their route have none.

@@ -58,7 +58,8 @@ func isCourtesy(condition []string) bool {
 func onlyWatches(all []string) bool {
 	for i, word := range all {
 		givesLength := i > 0 && fits(all[i-1], "for|x") && fits(word, "NUMBER")
-		if givesLength || slices.Contains(changes, word) || fits(word, "prn|then|give|giving|first|now|doses") || fits(word, "UNIT") {
+		ends := slices.Contains(endings, word) && !slices.Contains(all[:i], "if")
+		if givesLength || ends || slices.Contains(changes, word) || fits(word, "prn|then|give|giving|first|now|doses") || fits(word, "UNIT") {
 			return false
 		}
 	}
@@ -137,6 +138,6 @@ func changesTiming(text string) bool {
 	all := wordsOf(text[:min(len(text), longest)])
 	new(sig).takeOutRemarks(all)
 	return slices.ContainsFunc(all, func(word string) bool {
-		return slices.Contains(changes, word) && !fits(word, "today|morning|evening|night")
+		return slices.Contains(endings, word) || slices.Contains(changes, word) && !fits(word, "today|morning|evening|night")
 	})
 }

@@ -136,7 +136,7 @@ func (s *sig) readRest(rest, known []string) {
 		case slices.Contains(manners, word):
 			s.saysHow = true
 		case word == gap, word == pause, slices.Contains(fillers, word):
-		case fits(word, "NUMBER"), fits(word, "doses|days|weeks|month|months"), slices.Contains(changes, word):
+		case fits(word, "NUMBER"), fits(word, "doses|days|weeks|month|months"), slices.Contains(changes, word), slices.Contains(endings, word):
 			s.atMost(unread)
 		case slices.Contains(known, word):
 		case slices.Contains(details, word), fits(word, "UNIT"):

@@ -18,6 +18,8 @@ var synonyms = [][2]string{
 	{"in case", "if"}, {"as|if needed|required|necessary", "prn"}, {"sos", "prn"}, {"hrly", "hourly"}, {"till", "until"}, {"up to", "upto"},
 	{"maximum|máximo|maximo|максимум|máx", "max"}, {"upto|to a max", "max"}, {"not to exceed", "max"}, {"do not exceed", "max"}, {"at most", "max"},
 	{"do not take|give|use more than", "max"}, {"no|not more than", "max"}, {"max dose|of", "max"}, {"max daily dose|amount", "max daily"},
+	{"not be stopped|discontinued|withheld|omitted", "avoid"}, {"be held|withheld|stopped|discontinued|suspended|omitted", "stop"},
+	{"even day|days|date|dates|numbered|-", "alternate"},
 	{"do not give|administer|take with", "avoid"}, {"do not crush|chew|drive|drink|stop|mix", "avoid"}, {"do not give|administer|take", "hold"},
 	{"not to be given|taken|started", "hold"}, {"stop taking|using and", "call"}, {"stop taking|using", "stop"}, {"indication", "for"},
 	{"as directed|prescribed", "regularly"}, {"per protocol", "regularly"}, {"around the clock", "regularly"}, {"for a week", "for 1 week"},
@@ -45,6 +47,10 @@ var (
 		"taper wean alternate max exceed tomorrow tonight today morning evening night nightly nocte mane bedtime hs qhs qam qpm noon " +
 		"wait delay defer postpone midnight weekend fortnight january february march april june july august september october november december " +
 		"monday tuesday wednesday thursday friday saturday sunday demain soir matin mañana noche завтра غدا غداً")
+	// endings say that a drug is no longer given. In a condition they are about something else, as in "until bleeding has stopped".
+	endings = strings.Fields("withheld withholding stopped discontinued discontinuing ceased cancelled canceled suspended paused omitted withdrawn " +
+		"deferred postponed d/c d/ced dc suspendu suspendue arrêté arrêtée annulé annulée interrompu interrompue suspendido suspendida " +
+		"cancelado cancelada retirado retirada скасовано відмінено призупинено припинено موقوف أوقف")
 	// sequences say when, or how much more. Advice may have them, as in "shake before use". A reason or a condition may not.
 	sequences = strings.Fields("then before after prior from until unless if not no next every twice once increase decrease reduce double halve repeat " +
 		"prn doses month months puis luego después avant après antes hasta потім")

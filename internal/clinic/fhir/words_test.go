@@ -101,3 +101,39 @@ func TestAdviceThatChangesAnOrderLeavesItUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteOrAdviceThatEndsAnOrderLeavesItUnread(t *testing.T) {
+	for text, unread := range map[string]bool{
+		"Withheld pending creatinine": true, "Discontinued": true, "Suspended": true, "Stopped, rash": true, "Cancelled by Dr Li": true, "D/C": true,
+		"Withheld for creatinine > 200": true, "Review: discontinued": true, "Arrêté": true, "Suspendido": true, "Only if febrile": true,
+		"Should be stopped if a rash appears": false, "Until the bleeding has stopped": false, "Call if the bleeding has not stopped": false,
+		"Must not be stopped abruptly": false, "Started in theatre": false,
+	} {
+		for _, place := range []string{`,"patientInstruction":%q`, `,"additionalInstruction":[{"text":%q}]`, `}],"note":[{"text":%q`} {
+			body := fmt.Sprintf(request, q8h+fmt.Sprintf(place, text))
+			if got := fields("drug_order", body, fhir.Unread); (got != "") != unread {
+				t.Errorf("%s in %s: got %q, want unread to be %v", text, place, got, unread)
+			}
+		}
+	}
+	if fields("drug_order", fmt.Sprintf(request, q8h+`,"text":"q8h, even days"`), fhir.Unread) == "" {
+		t.Error("an order for even days is read as one for every day")
+	}
+}
+
+func TestAnOrderMustAgreeWithANoteThatIsOnlyALength(t *testing.T) {
+	for _, c := range []struct {
+		structure, note string
+		unread          bool
+	}{
+		{q8h, "For 2 days only", true}, {until("2026-03-13"), "For 2 days only", true}, {q8h + `,"text":"for 5 days"`, "For 2 days only", true},
+		{until("2026-03-03"), "For 2 days only", false}, {q8h + `,"text":"for 2 days"`, "For 2 days only", false},
+		{q8h, "Fever for 2 days", false}, {q8h, "Unwell for 2 days", false}, {q8h, "Infuse for 1 hour", false},
+		{q8h, "If cultures are negative, narrow the cover", false}, {q8hPRN, "Only if febrile", false},
+	} {
+		body := fmt.Sprintf(request, c.structure+fmt.Sprintf(`}],"note":[{"text":%q`, c.note))
+		if got := fields("drug_order", body, fhir.Unread); (got != "") != c.unread {
+			t.Errorf("%s with %s: got %q, want unread to be %v", c.note, c.structure, got, c.unread)
+		}
+	}
+}
