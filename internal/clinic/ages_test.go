@@ -99,7 +99,7 @@ func TestAnUnknownAdultsGuessedAgeGivesWayToTheirBirth(t *testing.T) {
 }
 
 func TestAnUnreadAgeIsNotScoredByTheBirthThatItCorrects(t *testing.T) {
-	for _, age := range []string{"37 M", "37F", "old man"} {
+	for _, age := range []string{"37 M", "37F", "old man", "aged 37", "37½"} {
 		s := clinictest.New()
 		s.Write(1, "P", "register", `{"admit":true,"name":"Omar","born":"2019-01-01"}`)
 		s.Write(2, "P", "register", `{"age":%q}`, age)
@@ -107,6 +107,28 @@ func TestAnUnreadAgeIsNotScoredByTheBirthThatItCorrects(t *testing.T) {
 		p := patient(t, s, "P")
 		equal(t, age, []any{p.Born, p.Flag != nil, alertKinds(p)}, []any{"", true, []string{"age"}})
 	}
+}
+
+func TestAnUnreadAgeTakesAwayOnlyABirthThatItDoesNotFit(t *testing.T) {
+	for _, age := range []string{"3½", "aged 3", "child", "small child", "niña", "طفل"} {
+		for born, want := range map[string][]any{"2022-09-01": {"2022-09-01", true, 0}, "1989-01-01": {"", false, 1}} {
+			s := clinictest.New()
+			s.Write(1, "P", "register", `{"admit":true,"name":"Mina","born":%q}`, born)
+			s.Write(2, "P", "register", `{"age":%q}`, age)
+			s.Write(2, "P", "vitals", `{"pulse":190,"resp":65,"spo2":88}`)
+			p := patient(t, s, "P")
+			equal(t, age+", born "+born, []any{p.Born, p.Flag.Name == "PEWS", len(p.Alerts)}, want)
+		}
+	}
+}
+
+func TestAnAgeThatComesWithAnotherBirthGivesTheScore(t *testing.T) {
+	s := clinictest.New()
+	s.Write(1, "P", "register", `{"admit":true,"name":"Gita","sex":"female"}`)
+	s.Write(2, "P", "register", `{"age":"37","born":"2019-01-01"}`)
+	s.Write(2, "P", "vitals", `{"pulse":190,"resp":70,"systolic":60}`)
+	p := patient(t, s, "P")
+	equal(t, "age, birth, score and alerts", []any{p.Age, p.Born, p.Flag.Name, alertKinds(p)}, []any{"37", "", "NEWS2", []string{"age"}})
 }
 
 func TestAnOutsideSystemsBacklogReplacesNoLaterDetailInSilence(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUnreadAgeIsNotScoredByTheBirthThatItCorrects`.
 
-**Cost.** A word such as "teenager", typed under Details, stops the score until the age is given as a number.
+**Cost.** A word that is not known, such as "three", typed under Details, stops the score until the age is given as a number.

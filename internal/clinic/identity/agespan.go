@@ -160,10 +160,30 @@ func gainsays(age string, day time.Time, birth string, corrects bool) bool {
 	if !isAge { // such as "37 M", which may be years or months
 		n, rest, isNumber := words.Amount(withoutRoughly(words.Fold(age)))
 		fits := isNumber && (said.agrees(Age{n, n}) || byBirth.closeTo(Age{n / 12, n / 12}))
-		return !fits && (corrects || isNumber && SexOf(rest) != "")
+		return !fits && !hintsAt(age, byBirth) && (corrects || isNumber && SexOf(rest) != "")
 	}
 	if finerThanYears(age, given) && !given.closeTo(byBirth) {
 		return true
 	}
 	return !given.agrees(said) || corrects && !given.countsAs(said)
+}
+
+// wordsForAChild give no age to score by, but fit any birth of under 18 years ago.
+var wordsForAChild = strings.Fields(words.Fold("child kid boy girl teen teenager adolescent adolescente enfant garçon fille fillette " +
+	"niño niña дитина хлопчик дівчинка підліток طفل طفلة ولد بنت صبي مراهق مراهقة"))
+
+// hintsAt reports whether an age that cannot be read, such as "child", "aged 3" or "3½", still bears out a birth.
+func hintsAt(written string, byBirth Age) bool {
+	whole := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.No, r) { // a fraction
+			return -1
+		}
+		return r
+	}, written)
+	if first := strings.IndexFunc(whole, unicode.IsDigit); first >= 0 {
+		given, read := ReadAge(whole[first:])
+		return read && given.countsAs(byBirth)
+	}
+	names := strings.FieldsFunc(words.Fold(written), func(r rune) bool { return !unicode.IsLetter(r) })
+	return byBirth.Least < grownUp && slices.ContainsFunc(names, func(name string) bool { return slices.Contains(wordsForAChild, name) })
 }
