@@ -17,6 +17,7 @@ import (
 
 const (
 	headerTimeout  = 30 * time.Second
+	requestTimeout = time.Minute
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10 // anyone on the network can make the server hold this much for each connection
 	// holdLinks is how long a server that cannot take a phone yet leaves its request unanswered. When the server
@@ -64,13 +65,19 @@ func (h *Host) listen() error {
 	if h.folder.Locked == nil {
 		h.useDisk()
 	}
-	h.web.server = &http.Server{
-		Handler: h.routes(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug), ConnState: link.WatchHandshakes(leaves.NoteHandshake, leaves.NoteClosed),
-	}
+	h.web.server = boundedServer(h.routes())
+	h.web.server.ErrorLog = slog.NewLogLogger(h.cfg.Log.Handler(), slog.LevelDebug)
+	h.web.server.ConnState = link.WatchHandshakes(leaves.NoteHandshake, leaves.NoteClosed)
 	secure := link.ServerTLS(leaves.GetCertificate)
 	go h.web.server.Serve(link.Secure(h.web.limit, secure)) //nolint:errcheck // it ends only when it is closed
 	return nil
+}
+
+// boundedServer waits for no caller without limit. A handler that reads a body may give its sender longer.
+func boundedServer(routes http.Handler) *http.Server {
+	return &http.Server{
+		Handler: routes, ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	}
 }
 
 func (h *Host) leaves() (*kit.Leaves, error) {
