@@ -25,6 +25,7 @@ var writes = map[string]struct {
 	"home":         {1, "P", "discharge", `"outcome":"home"`},
 	"referred":     {1, "P", "discharge", `"outcome":"transferred"`},
 	"died":         {1, "P", "discharge", `"outcome":"died"`},
+	"died-in-B":    {2, "P", "discharge", `"outcome":"died"`},
 	"move":         {2, "P", "move", `"ward":"B"`},
 	"green":        {1, "P", "triage", `"category":"green"`},
 	"red":          {2, "P", "triage", `"category":"red"`},
@@ -39,6 +40,7 @@ var writes = map[string]struct {
 	"tag-red":      {2, "T", "triage", `"category":"red"`},
 	"tag-vitals":   {2, "T", "vitals", `"pulse":90`},
 	"tag-home":     {2, "T", "discharge", `"outcome":"home"`},
+	"tag-died":     {2, "T", "discharge", `"outcome":"died"`},
 	"seen-move":    {3, "P", "move", `"ward":"B"`}, // phone 3 is never apart
 	"seen-readmit": {3, "P", "register", `"admit":true,"ward":"B"`},
 	"merge":        {2, "T P", "merge", `"into":"P"`},
@@ -176,6 +178,11 @@ func TestTheRuleOfStays(t *testing.T) {
 		"admit home died":              "died",
 		"admit home days died":         "home then died",
 		"admit home days readmit died": "home died",
+
+		// Whoever records a death, and has not heard of the discharge, has the patient here.
+		"admit home days died-in-B":       "home then died",
+		"admit apart home days died-in-B": "died",
+		"admit home days tag-died merge":  "died",
 	} {
 		if got := reading(fold(t, tell(story))); got != want {
 			t.Errorf("%q reads %q, want %q", story, got, want)

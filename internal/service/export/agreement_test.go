@@ -158,6 +158,21 @@ func (d drawn) checkFHIR() {
 	}
 }
 
+// diedAfterLeaving goes by the records alone. Somebody who held a discharge recorded a later death, and not just to mend it.
+func diedAfterLeaving(timeline record.History) bool {
+	discharges := slices.DeleteFunc(slices.Clone(timeline), func(r *record.Record) bool { return r.Kind != record.KindDischarge || r.Struck })
+	for _, death := range discharges {
+		for _, left := range discharges {
+			later := death.At() - left.At()
+			mends := death.Untimed() && later <= record.CloseCare.Milliseconds()
+			if stays.Died(death) && !stays.Died(left) && later > 0 && !mends && (death.Knew(left) || death.SentFromOutsideAfter(left)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // checkReport counts each death once over all the days, or lists it once if the patient had left, and has nobody in a bed who has left.
 func (d drawn) checkReport() {
 	digests := map[string]*daily.Patient{}
@@ -179,6 +194,7 @@ func (d drawn) checkReport() {
 		for _, row := range last.Uncounted {
 			for _, listed := range row.Patients {
 				if p := d.charts[listed.Key]; strings.HasPrefix(row.Label, "Died after leaving") && p.LastStay.Outcome != stays.OutcomeDied {
+					d.same(listed.Key+" died after leaving", true, diedAfterLeaving(p.Timeline))
 					deaths[listed.Key]++
 				}
 			}
