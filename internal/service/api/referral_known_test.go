@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
+)
+
+func TestAPatientWhomTheServerRefersIsListedUntilDischarged(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	const arrival = `{"admit":true,"age":50,"sex":"male","ward":"A"}`
+	s.write(0, line("P-1", "register", arrival), line("P-2", "register", arrival), line("P-2", "referral", `{"to":"City"}`))
+	s.eventually(func() string {
+		if answer := s.do(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}); answer.Code != http.StatusOK {
+			return answer.Body.String()
+		}
+		return ""
+	})
+	var listed string
+	s.eventually(func() string {
+		report := s.do(request{path: v1 + "report"}).Body.String()
+		if listed = gjson.Get(report, `uncounted.#(label%"Referred*").patients.#.key`).Raw; !strings.Contains(listed, "P-2") {
+			return "a patient with a record of a referral is not listed: " + report
+		}
+		return ""
+	})
+	knownbug.Expect(t, "N3852", strings.Contains(listed, "P-1"), "of P-1 and P-2, the report lists %s", listed)
+}
