@@ -28,14 +28,14 @@ func answerWithin(t *testing.T, limit time.Duration, routes http.HandlerFunc, re
 	listener := make(oneCaller, 1)
 	listener <- served
 	web := boundedServer(routes)
-	go web.Serve(listener)
+	go func() { _ = web.Serve(listener) }()
 	defer func() {
 		caller.Close()
 		web.Close()
 		time.Sleep(time.Hour) // simulated, since the server lingers over a connection that it closes
 	}()
-	caller.SetDeadline(time.Now().Add(limit))
-	io.WriteString(caller, request)
+	_ = caller.SetDeadline(time.Now().Add(limit))
+	_, _ = io.WriteString(caller, request)
 	answer, err := io.ReadAll(caller)
 	if err != nil {
 		t.Errorf("after %q: %v", answer, err)
@@ -54,10 +54,10 @@ func TestAStalledBodyThatNobodyReadsIsCutOff(t *testing.T) {
 
 func TestARequestThatHasArrivedOutlastsTheTimeToSendIt(t *testing.T) {
 	slow := func(w http.ResponseWriter, r *http.Request) {
-		io.Copy(io.Discard, r.Body)
+		_, _ = io.Copy(io.Discard, r.Body)
 		time.Sleep(10 * time.Minute)
 		if r.Context().Err() == nil {
-			io.WriteString(w, "done")
+			_, _ = io.WriteString(w, "done")
 		}
 	}
 	for _, rest := range []string{"\r\n", "Content-Length: 2\r\n\r\n{}"} {
