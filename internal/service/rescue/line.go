@@ -49,13 +49,12 @@ func (h *History) WriteLines(w io.Writer) error {
 		}
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
-		line = export.AddOpened(line, &e.Event, h.noteKeys)
-		line = bytes.TrimSuffix(gaps.OnLine(lines).AddTo(line), []byte("}\n"))
-		lines++
+		line = bytes.TrimSuffix(export.AddOpened(line, &e.Event, h.noteKeys), []byte("}\n"))
 		if e.ID.Phone != 0 && e.ID.Counter == 1 && e.After.Counter == 0 && !e.LinkUnknown() && h.showsBeginnings(e.Position.Term) {
 			line = fmt.Appendf(line, `,"after":"%s"`, e.After)
 		}
-		line = append(line, end...)
+		line = append(bytes.TrimSuffix(gaps.OnLine(lines).AddTo(append(line, "}\n"...)), []byte("}\n")), end...)
+		lines++
 		_, err := marked.Write(line)
 		return err
 	}
