@@ -28,7 +28,7 @@ func TestAMirrorGivesItsLeadersStandingEvenAfterTheSiteHasGone(t *testing.T) {
 	phones[3].kill()
 	first.stop()
 	first = site.serve("first", first.address())
-	// The site may state one moment a millisecond earlier than it did before, since it reads two clocks and takes the earlier.
+	// The site reads two clocks and takes the earlier, so a pause between the readings can make it state one moment earlier than before.
 	var asOf time.Time // the latest that it has stated
 	standingHere := func() gjson.Result {
 		here := first.reportsStanding()

@@ -89,7 +89,11 @@ func (r *RollCall) NoteCurrent(c *clients.Session, ago time.Duration) {
 }
 
 // currentAt is when a phone last had none, by whichever clock puts it earlier. The wall clock may have been set back since,
-// and the monotonic one stands still while a machine sleeps.
+// and the monotonic one stands still while a machine sleeps. A millisecond between them is only rounding, and must not
+// have one moment stated in two ways.
 func (r *RollCall) currentAt(h *clients.Client) int64 {
-	return min(h.Current.Wall, r.clock.Present()-(r.clock.Now.Mono-h.Current.Mono).Milliseconds())
+	if counted := r.clock.Present() - (r.clock.Now.Mono - h.Current.Mono).Milliseconds(); counted < h.Current.Wall-1 {
+		return counted
+	}
+	return h.Current.Wall
 }
