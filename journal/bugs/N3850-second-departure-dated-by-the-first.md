@@ -9,3 +9,5 @@
 **Test.** `TestADepartureAfterMoreCareIsNotDatedByTheFirst`.
 
 **Cost.** Whoever types up undated care after a discharge, and then changes its outcome with no time, moves it to the day of typing, as in 0.8.0.
+
+**Still open for vital signs alone.** The first fix counted them too. A phone keeps only the latest, so it then gave an old stay another end than the server did, and `TestAPhoneThatWasClosedShowsTheServersWardOrSaysWhatItLacks` failed. A whole fix must keep one set between any two discharges, wherever a chart is thinned. `TestADepartureAfterOnlyVitalSignsIsNotDatedByTheFirst` is expected to fail.

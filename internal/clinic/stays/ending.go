@@ -32,7 +32,8 @@ func (s *Stay) LastKnown() *Ending { return cmp.Or(s.LaterDeath, s.Ending) }
 func (c *Chart) end(s *Stay, deaths record.History) {
 	var care record.History
 	if len(s.leavings) > 1 {
-		care = record.Tail(slices.DeleteFunc(slices.Clone(s.Records), func(r *record.Record) bool { return !showsPresence(r) }), record.LeastReach)
+		noProof := func(r *record.Record) bool { return !showsPresence(r) || isVitals(r) } // a phone keeps only the latest vital signs
+		care = record.Tail(slices.DeleteFunc(slices.Clone(s.Records), noProof), record.LeastReach)
 	}
 	s.Ending = c.endingOf(s.leavings, care)
 	if Died(s.Discharge) {
