@@ -90,6 +90,9 @@ type Send struct {
 	Conn  Conn
 	Data  []byte
 	Close bool
+	// MayWait is how long a host may hold an urgent message back, to send it with the connection's next. One Drain's
+	// urgent messages for a connection all have the same.
+	MayWait time.Duration
 }
 
 // A Job may run on any goroutine. What it returns must be called back on the server's thread.
@@ -212,6 +215,7 @@ func (s *Server) Drain(now clock.Now) Output {
 	s.absorb()
 	s.unwrap()
 	s.watchPictures()
+	s.fillTurns()
 	s.noteSent(s.out.Urgent)
 	s.noteSent(s.out.Durable)
 	out := s.out

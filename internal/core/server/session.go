@@ -83,6 +83,7 @@ func (s *Server) weighMessage(c *session, m wire.Message) {
 		IsUnaskedWrites: unasked,
 	})
 	s.relay.Attend(c)
+	s.relay.Vouched(c, s.roll.Vouched(c.Client))
 }
 
 func (s *Server) onEcho(c *session, m *wire.Echo) {
@@ -92,11 +93,7 @@ func (s *Server) onEcho(c *session, m *wire.Echo) {
 	if s.air.hush.Untold(c) {
 		s.pong(c)
 	}
-	switch fresh := s.roll.Echoed(c, m); {
-	case fresh == nil:
-	case s.air.hush.On() && s.writes.receipts.Owes(c): // it waits for the disk with the receipt, and so shares its turn on the air
-		s.send(c, fresh)
-	default:
+	if fresh := s.roll.Echoed(c, m); fresh != nil {
 		s.sendNow(c, fresh)
 	}
 }

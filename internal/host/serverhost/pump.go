@@ -102,7 +102,7 @@ func deliver(deliveries []delivery) {
 		}
 	}
 	for _, p := range deliveries {
-		p.out.Send(messages[p.out]...)
+		p.out.SendWithin(p.MayWait, messages[p.out]...)
 		delete(messages, p.out)
 		if p.Close {
 			p.out.End()

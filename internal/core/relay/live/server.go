@@ -15,6 +15,8 @@ const (
 	serverKeeps = 10 * time.Second
 	serverBytes = 4 << 20
 	expireEvery = time.Second
+	// Even in a turn that is shared, each batch takes some bytes of its own.
+	leastBetweenBatches = LongestTurn / 4
 )
 
 // A Server is a server's part as a relay. It runs a hub's code for subscriptions and batches, but has only the last few
@@ -123,11 +125,18 @@ func (s *Server) take(from *peer, p post.Post) error {
 // Unsubscribe ends a connection's subscription, and drops what was waiting for it.
 func (s *Server) Unsubscribe(from Route) { s.view.peer(from).feed = feed{} }
 
-// Call passes a Confirm on to a phone, at its next turn.
-func (s *Server) Call(to Route, call wire.Call) { s.view.peer(to).calls.add(call, s.view.time.Now) }
-
-// CallPeriod is the longest that that takes.
-func (s *Server) CallPeriod() time.Duration { return s.view.callPeriod() }
+// JoinTurn is told that something else is being sent on a link. The posts that are waiting for it go too, unless it has
+// only just had a batch. Its next turn is then a whole period away.
+func (s *Server) JoinTurn(now time.Duration, l Link) {
+	v := s.view
+	v.Advance(Time{Now: now, Running: now})
+	for _, p := range v.peers {
+		if p.Link == l && len(p.feed.fresh) > 0 && now-p.feed.sentAt >= leastBetweenBatches {
+			p.feed.goNow(now)
+			v.serve(p)
+		}
+	}
+}
 
 // Closed notes that a connection has ended.
 func (s *Server) Closed(l Link) { s.view.Closed(l) }

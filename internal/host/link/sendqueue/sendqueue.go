@@ -1,7 +1,10 @@
 // Package sendqueue stands between deciding code, which must never wait, and a link, which may hang.
 package sendqueue
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // A Sink is the sending half of a link. Close must end a Write that is under way, and must not wait.
 type Sink interface {
@@ -22,6 +25,7 @@ type Queue struct {
 	bytes   int
 	writing bool
 	ended   bool
+	timer   *time.Timer // set while what is waiting has been put off
 }
 
 // New returns an empty queue.
@@ -31,7 +35,10 @@ func New(sink Sink) *Queue { return NewLimited(sink, Limit) }
 func NewLimited(sink Sink, limit int) *Queue { return &Queue{sink: sink, limit: limit} }
 
 // Send queues some messages, and returns at once. If they cannot be delivered, the sink is closed.
-func (q *Queue) Send(messages ...[]byte) {
+func (q *Queue) Send(messages ...[]byte) { q.SendWithin(0, messages...) }
+
+// SendWithin is Send, but the messages may wait so long for later ones, and then share their packets.
+func (q *Queue) SendWithin(wait time.Duration, messages ...[]byte) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -41,10 +48,28 @@ func (q *Queue) Send(messages ...[]byte) {
 	default:
 		q.waiting = append(q.waiting, messages...)
 		q.bytes += size(messages)
-		if !q.writing {
-			q.writing = true
-			go q.write()
+		if wait == 0 {
+			q.startWriting()
+		} else if q.timer == nil && !q.writing {
+			q.timer = time.AfterFunc(wait, q.flush)
 		}
+	}
+}
+
+func (q *Queue) flush() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.startWriting()
+}
+
+func (q *Queue) startWriting() {
+	if q.timer != nil {
+		q.timer.Stop()
+		q.timer = nil
+	}
+	if !q.writing && len(q.waiting) > 0 {
+		q.writing = true
+		go q.write()
 	}
 }
 
@@ -60,7 +85,7 @@ func (q *Queue) End() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.ended = true
-	if !q.writing {
+	if q.startWriting(); !q.writing {
 		q.sink.Close()
 	}
 }

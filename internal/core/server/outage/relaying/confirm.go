@@ -33,7 +33,7 @@ func (r *Relay) onConfirm(asker *clients.Session, m *wire.Confirm) {
 	}
 	if r.calls.Open(r.Clock.Now.Mono, asker, &wire.Confirm{Nonce: m.Nonce, Phones: awaited, Topics: m.Topics}, awaited) {
 		for _, c := range reachable {
-			r.posts.Call(r.routeOf(c), wire.Call{Nonce: m.Nonce, Topics: m.Topics})
+			r.call(c, wire.Call{Nonce: m.Nonce, Topics: m.Topics})
 		}
 	}
 }

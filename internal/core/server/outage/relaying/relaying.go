@@ -6,7 +6,8 @@
 //  1. A phone is in touch only while the server has had all that it wrote until a moment ago. To be connected is not enough.
 //  2. A row that a hub or another phone brings counts only as package heard allows. It never counts for the roll call.
 //  3. A hub is told of a position only once that is durable.
-//  4. A post is passed on only if its write could be stamped, and only to a phone that may read. It is never stored.
+//  4. A phone answers a form only by what it sent after the form asked.
+//  5. A post is passed on only if its write could be stamped, and only to a phone that may read. It is never stored.
 package relaying
 
 import (
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/relay/heard"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/core/server/known/sitetime"
@@ -54,6 +56,7 @@ type Relay struct {
 	attendances clients.Notes[*clients.Client, attendance]
 	sessions    clients.Notes[*clients.Session, session]
 	calls       heard.Calls[*clients.Session]
+	uncalled    clients.Queue // the sessions that may have calls which have not been sent
 	posts       posts
 
 	reached   bool          // some phone has got through since the start
@@ -67,6 +70,7 @@ type Relay struct {
 type session struct {
 	table   heard.Exchange
 	follows bool // it is kept told
+	calls   waitingCalls
 }
 
 // New starts from the table that the store has.
@@ -141,8 +145,9 @@ func (r *Relay) tell(c *clients.Session, offer heard.Offer) {
 // Tend does what is due, while a term is open. It follows the commit of all that has been stamped.
 func (r *Relay) Tend() {
 	now, table := r.Clock.Now.Mono, r.table()
+	r.sendDueCalls()
 	r.sendPosts()
-	r.calls.Reply(now, r.posts.CallPeriod(), r.reply)
+	r.calls.Reply(now, r.callPatience(), r.reply)
 	if !r.reached {
 		return
 	}
@@ -152,6 +157,15 @@ func (r *Relay) Tend() {
 		r.settle()
 		table.Save(r.Store)
 		r.tellHubs()
+	}
+}
+
+// JoinTurn is told that something else is being sent to a session that has reported in the open term. It adds what would
+// soon need a turn of its own on the air.
+func (r *Relay) JoinTurn(c *clients.Session) {
+	r.joinCalls(c)
+	if mayRead(c) {
+		r.posts.JoinTurn(r.Clock.Now.Mono, live.Link(c.Conn))
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // a message of the server's for some time is speaking at least that long after the message was sent.
 
 const (
-	freshEchoEvery = 5 * time.Second
+	// A fresh echo joins other messages once the last is so old, and takes a turn of its own on the air once it is so old.
+	echoJoinsAfter, echoDueAfter = 4 * time.Second, 7 * time.Second
 	// A phone's clock is taken to run fast by at most one part in so many.
 	mostDrift = 1000
 )
@@ -20,6 +21,7 @@ const (
 type echoes struct {
 	welcomed time.Duration // when it was welcomed to the term
 	sent     time.Duration // when it was last sent one
+	returned bool          // it has sent one back since then
 	emptyAt  time.Duration // it has sent every write that it made before then
 }
 
@@ -31,12 +33,24 @@ func (r *RollCall) Echoed(c *clients.Session, m *wire.Echo) *wire.Echo {
 	held := max(min(m.Held, since), 0)
 	at := min(max(min(m.Sent, since), 0)+held-held/mostDrift, since)
 	e.emptyAt = max(e.emptyAt, e.welcomed+time.Duration(at)*time.Millisecond)
-	if now-e.sent < freshEchoEvery {
+	e.returned = true
+	return r.freshEcho(c, echoDueAfter)
+}
+
+// EchoToJoin gives a fresh echo for a session that is being sent something else, if one will soon be due.
+func (r *RollCall) EchoToJoin(c *clients.Session) *wire.Echo { return r.freshEcho(c, echoJoinsAfter) }
+
+func (r *RollCall) freshEcho(c *clients.Session, after time.Duration) *wire.Echo {
+	now, e := r.clock.Now.Mono, &r.sessions.Of(c).echoes
+	if !e.returned || now-e.sent < after {
 		return nil
 	}
-	e.sent = now
-	return &wire.Echo{Sent: since}
+	e.sent, e.returned = now, false
+	return &wire.Echo{Sent: (now - e.welcomed).Milliseconds()}
 }
+
+// Vouched is the time, by the monotonic clock, before which all that a device wrote has been stamped.
+func (r *RollCall) Vouched(h *clients.Client) time.Duration { return *r.vouched.Of(h) }
 
 // vouch notes that every write which a phone made before some time has been stamped.
 func (r *RollCall) vouch(h *clients.Client, at time.Duration) {

@@ -1,0 +1,94 @@
+package relaying
+
+import (
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/relay/live"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/wire"
+)
+
+// Each dose has every phone of its ward asked, and on a busy site a call and an answer for each would take more turns on
+// the air than the writes do. But a phone in use often speaks anyway, and its echo then shows that the server has all that
+// it wrote until a moment ago. That answers every form that asked before that moment. So a phone that is asked often is
+// given a little while to speak by itself, and is called only if it does not. See journal/sharing-turns.md.
+
+const (
+	// A call waits this long for each phone that is connected, up to live.LongestTurn.
+	patiencePerPhone = 7 * time.Millisecond
+	// On a site where that would be less than this, turns are not worth saving.
+	leastPatience = 150 * time.Millisecond
+	// A form waits this long for its answers.
+	formWaits = 3 * time.Second
+)
+
+// waitingCalls is the forms that are waiting for one session's word.
+type waitingCalls struct {
+	calls  []waitingCall // the oldest first
+	lastAt time.Duration // when a form last asked; zero if none has
+}
+
+type waitingCall struct {
+	wire.Call
+	since, due time.Duration
+	sent       bool
+}
+
+// callPatience is the longest that a call waits to be sent.
+func (r *Relay) callPatience() time.Duration {
+	if patience := time.Duration(len(r.posts.sessions)) * patiencePerPhone; patience >= leastPatience {
+		return min(patience, live.LongestTurn)
+	}
+	return 0
+}
+
+// call has a form wait for a session's word. A phone that has not been asked lately is called at once. The oldest call
+// makes room, and its form will say that the phone has not answered.
+func (r *Relay) call(c *clients.Session, call wire.Call) {
+	now, w := r.Clock.Now.Mono, &r.sessions.Of(c).calls
+	due := now
+	if patience := r.callPatience(); w.lastAt != 0 && now-w.lastAt < patience {
+		due += patience
+	}
+	w.calls = append(w.calls[max(len(w.calls)+1-mostWaitingCalls, 0):], waitingCall{Call: call, since: now, due: due})
+	w.lastAt = now
+	r.uncalled.Add(c)
+}
+
+// mostWaitingCalls leaves room for a whole message of calls behind one that is on its way.
+const mostWaitingCalls = 2 * wire.MaxCalls
+
+// Vouched takes the time before which all that a session's phone wrote has been stamped. It has nothing to list for the
+// forms that asked before then.
+func (r *Relay) Vouched(c *clients.Session, at time.Duration) {
+	w := &r.sessions.Of(c).calls
+	for ; len(w.calls) > 0 && w.calls[0].since < at; w.calls = w.calls[1:] {
+		r.calls.Take(c.Client.Member.Line, w.calls[0].Nonce, post.Answer{})
+	}
+}
+
+func (r *Relay) sendDueCalls() {
+	r.uncalled.Serve(func(c *clients.Session) bool { return r.sendCalls(c, 0) })
+}
+
+// joinCalls sends calls that have had most of their wait, since the phone is being sent something anyway.
+func (r *Relay) joinCalls(c *clients.Session) { r.sendCalls(c, r.callPatience()*2/5) }
+
+// sendCalls sends a session its calls, if any is due within some time. It reports whether none is left unsent.
+func (r *Relay) sendCalls(c *clients.Session, within time.Duration) bool {
+	now, w := r.Clock.Now.Mono, &r.sessions.Of(c).calls
+	w.calls = slices.DeleteFunc(w.calls, func(call waitingCall) bool { return now-call.since >= formWaits })
+	if slices.ContainsFunc(w.calls, func(call waitingCall) bool { return !call.sent && call.due <= now+within }) {
+		m := &wire.Calls{}
+		for i := range w.calls {
+			if call := &w.calls[i]; !call.sent && len(m.Calls) < wire.MaxCalls {
+				call.sent = true
+				m.Calls = append(m.Calls, call.Call)
+			}
+		}
+		r.SendNow(c, m)
+	}
+	return !slices.ContainsFunc(w.calls, func(call waitingCall) bool { return !call.sent })
+}
