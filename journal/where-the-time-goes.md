@@ -192,3 +192,8 @@ Each is one run beside another drill, or on a host that took up to a fifth of th
 - **That charts' orders were large after a long outage.** No answer had one.
 - **That the snapshot's coming early made new patients' charts unready.** It was another change, merged meanwhile: a list no longer vouches for them until the directory shows whether they have a past. That is right, and puts the directory in care's way.
 - **That two drills fit in 32 cores.** With the whole outage each has a heap of 20 GB, and its apps fill 16 cores for 5 to 20 s as they take their first lists. The air is then a third idle.
+
+## The next question
+
+What does each kind of message cost in airtime, over the whole outage at full size, and what does each change to the protocol gain by itself?
+One such run takes a quarter of an hour on quiet cores. So the builds that are to be compared run side by side, each on a machine of its own.

@@ -144,8 +144,9 @@
 //   - `routine_air_share`: The busiest channel's share of airtime in the lead-in. A `lead_in_s` of one sync period makes it
 //     steady.
 //   - `routine_messages`, `outage_messages`: What was said in the lead-in, and in the outage's stretch of real time: the
-//     `messages` and `bytes` of each `kind` and `way`, without TLS. The ways are as the phone that dialled sees them.
-//     Dials, links and searches have rows too.
+//     `messages`, `bytes` and `air_s` of each `kind` and `way`. Bytes are without TLS. Messages that cross in one turn share its
+//     airtime by their lengths. The ways are as the phone that dialled sees them. Dials, links and searches have rows too, and
+//     of those only links have airtime.
 //   - `pockets`, `outage_pockets`: With `sync.quiet`, for the `phones` that lay in a pocket throughout the lead-in, or the
 //     outage's stretch of real time: the mean `awake_share` of `over_s`, the `most_awake_share`, and the mean `bytes_per_day`
 //     at that rate, both ways and with TLS.
@@ -197,6 +198,7 @@
 //     `down_small`, `down_large`, `up_slow` and `down_slow`; and `idle_s`. A small turn has under 600 bytes. Slow phones are
 //     only in their own rows.
 //   - `messages`, `watched_messages`: As `routine_messages`, until `settled_s` and for `watched_s`.
+//   - `spells[]`: The same `messages` for each 5 s of `watched_s`, up to `until_s`.
 //   - `time`: When the phones finished each phase, and what the site was doing meanwhile. Package phases describes it.
 //   - `rebuild_seen_p50_ms`, `protected_p50_ms`, `all_stamped_p50_ms`: The medians that go with those p99s.
 //   - `term_open_s`: Until the server could stamp. A `spare` has none.

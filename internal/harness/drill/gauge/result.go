@@ -49,8 +49,9 @@ type Result struct {
 	Air             Air     `json:"air"`
 
 	// What was said until it had settled, and in all the time that the screens were watched. The stage fills these in.
-	Messages        chatter.Table `json:"messages"`
-	WatchedMessages chatter.Table `json:"watched_messages"`
+	Messages        chatter.Table   `json:"messages"`
+	WatchedMessages chatter.Table   `json:"watched_messages"`
+	Spells          []chatter.Spell `json:"spells"`
 
 	Time phases.Result `json:"time"` // where it went; the stage fills this in
 

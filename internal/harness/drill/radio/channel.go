@@ -169,6 +169,9 @@ func (c *Channel) finish() {
 	c.counters.add(t)
 	c.network.total.add(t)
 	station.counters.add(t)
+	if charged := t.packets[0].flow.charged; charged != nil {
+		charged.Add(int64(t.airtime))
+	}
 	for _, p := range t.packets {
 		p.due = c.after(t.ends, t.flight)
 		c.flying = append(c.flying, p)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lifeboat/internal/host/wake"
@@ -26,6 +27,8 @@ type flow struct {
 	up   bool
 	ctx  context.Context
 	kill context.CancelFunc
+
+	charged *atomic.Int64 // the airtime on its bill; nil if it has none
 
 	unsent  []packet
 	arrived []packet

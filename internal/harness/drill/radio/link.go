@@ -61,6 +61,7 @@ func (l *link) dialFrom(s *Station) (err error) {
 func (s *Station) Carry(ctx context.Context, near net.Conn, address string) error {
 	l := newLink(s.network, near)
 	l.host = s.network.Host(address)
+	charge(ctx, l.up, l.down)
 	far, err := l.handshake(ctx, s)
 	if err != nil {
 		l.forget()

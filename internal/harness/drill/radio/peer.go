@@ -72,6 +72,8 @@ func (s *Station) DialStation(ctx context.Context, _, address string) (net.Conn,
 	accepted, far := net.Pipe()
 	out := newLink(s.network, near)
 	in := newLink(s.network, far)
+	charge(ctx, out.up, out.down)
+	charge(ctx, in.down, in.up)
 	to, err := s.reach(ctx, address, out, in)
 	if err == nil {
 		err = to.offer(ctx, acceptedConn{accepted, s})

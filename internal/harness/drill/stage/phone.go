@@ -117,11 +117,12 @@ func (p *Phone) dial(ctx context.Context, url string) (transport.Link, error) {
 func (s *Stage) metered(dial transport.Dialer, out, in chatter.Way) transport.Dialer {
 	return func(ctx context.Context, url string) (transport.Link, error) {
 		s.Chatter.Count(out, chatter.Dial, 0)
+		ctx, bill := radio.WithBill(ctx)
 		conn, err := dial(ctx, url)
 		if err != nil {
 			return nil, err
 		}
-		return s.Chatter.Watch(conn, out, in), nil
+		return s.Chatter.Watch(conn, out, in, bill), nil
 	}
 }
 

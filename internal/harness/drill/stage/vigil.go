@@ -35,6 +35,9 @@ type vigil struct {
 	endedAt  float64 // Never while it lasts
 
 	messagesBefore, messagesUntilSettled, messagesWatched chatter.Table
+
+	spells      []chatter.Spell
+	beforeSpell chatter.Table // all that was said before the one that is under way
 }
 
 // serverLists are the reads that board_s waits for.
@@ -70,6 +73,7 @@ func (s *Stage) newVigil(server *Server) *vigil {
 	}
 	v.ReadCharts(s.ctx, start.T)
 	v.messagesBefore = s.Chatter.Since(nil)
+	v.beforeSpell = v.messagesBefore
 	return v
 }
 
@@ -88,6 +92,7 @@ func (s *Stage) keepVigil(ctx context.Context, server *Server) {
 		v.noteMessages(s.Chatter.Since(v.messagesBefore), settled)
 		settled = server.Gauge.Settled()
 		t := s.Clock.T()
+		v.noteSpell(&s.Chatter, t-v.T)
 		v.Look(ctx, t)
 		for phone, fault := range v.Last().Faults {
 			server.phases.Judged(phone, t, fault)
@@ -108,6 +113,18 @@ func (v *vigil) noteMessages(soFar chatter.Table, hadSettled bool) {
 	defer v.mu.Unlock()
 	if v.messagesWatched = soFar; !hadSettled {
 		v.messagesUntilSettled = soFar
+	}
+}
+
+// spellS is the length of the spells for which a vigil says what was on the air.
+const spellS = 5
+
+func (v *vigil) noteSpell(meter *chatter.Meter, s float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if s >= float64(spellS*(len(v.spells)+1)) {
+		v.spells = append(v.spells, chatter.Spell{UntilS: s, Messages: meter.Since(v.beforeSpell)})
+		v.beforeSpell = meter.Since(nil)
 	}
 }
 
@@ -218,6 +235,7 @@ func (s *Stage) addVigil(result *gauge.Result, server *Server, end float64) {
 	v.mu.Lock()
 	watched, spread := min(v.endedAt, s.Clock.RealUntil(v.T), end), v.spreadAt
 	result.Messages, result.WatchedMessages = v.messagesUntilSettled, v.messagesWatched
+	result.Spells = v.spells
 	v.mu.Unlock()
 	since := server.Gauge.Since
 	result.CareReadyS, result.BoardS, result.SpreadS = since(ready), since(board), since(spread)
