@@ -12,7 +12,7 @@ import (
 
 // What a phone may send without being asked, so that live writes are quick and backlogs are paced.
 const (
-	unaskedWrites = 16
+	unaskedWrites = wire.MaxUnasked
 	unaskedBytes  = 8 << 10
 )
 
@@ -38,7 +38,9 @@ func (p *Phone) submit(now clock.Now) {
 		p.send(&wire.Waiting{})
 		return
 	}
-	p.send(p.batch(now, slices.Clone(o.queue), wire.MaxBatch))
+	batch, events := p.batch(now, slices.Clone(o.queue), wire.MaxBatch)
+	batch.Posts = p.mesh.ViewAt(now).PostWithSubmit(events, p.SiteTime(now))
+	p.send(batch)
 }
 
 // recentWrites is the ages, in milliseconds, of the last few unsent writes that were made lately. Staff may still be
@@ -74,7 +76,7 @@ func (p *Phone) onAskOutbox(now clock.Now, m *wire.AskOutbox) {
 		return
 	}
 	due := p.storedOf(p.outbox.writes.due(m.Held, wire.MaxBatch+1)) // one more than a batch holds shows whether any are left
-	batch := p.batch(now, due, min(p.outbox.nextBatch(due), cmp.Or(m.Most, wire.MaxBatch)))
+	batch, _ := p.batch(now, due, min(p.outbox.nextBatch(due), cmp.Or(m.Most, wire.MaxBatch)))
 	if p.link.term == 0 {
 		p.durability.unreceipted.asked(slices.DeleteFunc(due, func(w *pending) bool { return !w.sent }))
 	}
@@ -92,8 +94,7 @@ func (o *outbox) nextBatch(due []*pending) int {
 }
 
 // batch packs as many of the writes as one batch holds, and marks them sent. Those that are stamped already await no receipt.
-func (p *Phone) batch(now clock.Now, due []*pending, most int) *wire.Submit {
-	var events []event.Event
+func (p *Phone) batch(now clock.Now, due []*pending, most int) (batch *wire.Submit, events []event.Event) {
 	for size := 0; len(due) > 0 && len(events) < most && size < wire.MaxBatchBytes; due = due[1:] {
 		w := due[0]
 		e, ok := p.readWrite(w)
@@ -114,13 +115,13 @@ func (p *Phone) batch(now clock.Now, due []*pending, most int) *wire.Submit {
 		events = append(events, e)
 		size += len(e.Body)
 	}
-	batch := wire.NewSubmit(events, p.shortcuts.effort())
+	batch = wire.NewSubmit(events, p.shortcuts.effort())
 	batch.More = len(due) > 0
 	p.outbox.dequeueSent()
 	if len(p.outbox.suspended) > 0 {
 		p.report(now) // first, or the server would take this batch to be all that the phone has
 	}
-	return batch
+	return batch, events
 }
 
 func (o *outbox) dequeueSent() {

@@ -119,7 +119,10 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.LostWrite:
 		s.onLostWrite(c, m)
 	case *wire.Submit:
-		return s.onSubmit(c, m, false)
+		if err := s.onSubmit(c, m, false); err != nil || c.Closed {
+			return err
+		}
+		return s.relay.TakeSubmitted(c, m)
 	case *wire.Carrying:
 		return s.onCarrying(c, m)
 	case *wire.Witness:

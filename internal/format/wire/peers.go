@@ -112,7 +112,7 @@ type Offer struct {
 	Posts []PostSignature
 }
 
-// A PostSignature makes a post of the write in a parcel that has some counter.
+// A PostSignature makes a post of the write in a parcel or a Submit that has some counter.
 type PostSignature struct {
 	_         struct{} `cbor:",toarray"`
 	Counter   uint32

@@ -18,6 +18,8 @@ const (
 	MaxBatchBytes = 512 << 10
 	// MaxUnanswered is how many writes may await receipts before a phone stops sending unasked.
 	MaxUnanswered = 64
+	// MaxUnasked is how many writes it may send unasked in one batch.
+	MaxUnasked = 16
 )
 
 // Submit carries a phone's writes, oldest first. A few small ones go unasked; the rest wait for an AskOutbox.
@@ -27,6 +29,8 @@ type Submit struct {
 	Count         int
 	Index, Bodies []byte
 	More          bool // others wait behind these
+	// Posts makes posts of some writes of the last one's boot, which then need not be sent again. Only an unasked batch has any.
+	Posts []PostSignature
 }
 
 // NewSubmit packs events.

@@ -104,6 +104,32 @@ func (s *Server) onPosts(from *peer, batch *wire.Posts) error {
 	return nil
 }
 
+// TakeSubmitted is the server's side of PostWithSubmit. After an error the connection must be closed.
+func (s *Server) TakeSubmitted(now time.Duration, from Route, batch *wire.Submit) error {
+	if batch.Count > wire.MaxUnasked || len(batch.Posts) > batch.Count {
+		return errMalformed
+	}
+	writes, err := batch.Events()
+	if err != nil {
+		return err
+	}
+	s.view.Advance(Time{Now: now, Running: now})
+	for _, signed := range batch.Posts {
+		id := writes[len(writes)-1].ID
+		id.Counter = signed.Counter
+		i := slices.IndexFunc(writes, func(e event.Event) bool { return e.ID == id })
+		if i < 0 {
+			return errMalformed
+		}
+		if p := post.Of(signed.Signature, &writes[i]); len(p) <= post.MaxBytes {
+			if err := s.take(s.view.peer(from), p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *Server) take(from *peer, p post.Post) error {
 	v := s.view
 	if v.pool.has(p.Hash()) || v.pool.bytes > serverBytes {

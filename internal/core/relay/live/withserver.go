@@ -160,11 +160,33 @@ func (v *View) postRecentWrites(siteTime int64) {
 		if s.posted = counter; v.skipping() || !outbox.Has(id) {
 			continue
 		}
-		e, ok := v.cfg.Phone.OwnWrite(id)
-		if ok && siteTime-e.Time <= recentFor.Milliseconds() && len(e.Body) < post.MaxBytes && len(v.Topics(&e)) > 0 {
+		if e, ok := v.cfg.Phone.OwnWrite(id); ok && v.worthPosting(&e, siteTime) {
 			s.queue(&Item{post: post.Sign(v.cfg.Site, v.cfg.Secret, &e)})
 		}
 	}
+}
+
+func (v *View) worthPosting(e *event.Event, siteTime int64) bool {
+	return siteTime-e.Time <= recentFor.Milliseconds() && len(e.Body) < post.MaxBytes && len(v.Topics(e)) > 0
+}
+
+// PostWithSubmit posts the new writes that the caller is sending to the server to be stamped, by their signatures alone.
+// It leaves to StepServer any that is bare, or that follows one which has yet to be posted.
+func (v *View) PostWithSubmit(writes []event.Event, siteTime int64) (signatures []wire.PostSignature) {
+	s := v.server
+	if s == nil || v.skipping() {
+		return nil
+	}
+	for i := range writes {
+		e := &writes[i]
+		if e.ID.Boot != v.cfg.Boot || e.ID.Counter != s.posted+1 || e.Bare() {
+			continue
+		}
+		if s.posted++; v.worthPosting(e, siteTime) {
+			signatures = append(signatures, wire.PostSignature{Counter: e.ID.Counter, Signature: post.Sign(v.cfg.Site, v.cfg.Secret, e).Signature()})
+		}
+	}
+	return signatures
 }
 
 func (s *serverLink) queueLatest(items []*Item, siteTime int64) {

@@ -67,6 +67,14 @@ func (r *Relay) onPosts(c *clients.Session, m wire.Message) error {
 	return r.posts.Receive(r.Clock.Now.Mono, r.routeOf(c), m)
 }
 
+// TakeSubmitted passes on the posts that have come with a phone's writes. After an error the connection must be closed.
+func (r *Relay) TakeSubmitted(c *clients.Session, batch *wire.Submit) error {
+	if len(batch.Posts) == 0 || c.Client.Mirror != nil {
+		return nil
+	}
+	return r.posts.TakeSubmitted(r.Clock.Now.Mono, r.routeOf(c), batch)
+}
+
 // Closed forgets a connection's subscription, which outlasts terms.
 func (r *Relay) Closed(c *clients.Session) {
 	if l := live.Link(c.Conn); r.posts.sessions[l] != nil {
