@@ -20,14 +20,18 @@ const (
 	patiencePerPhone = 7 * time.Millisecond
 	// On a site where that would be less than this, turns are not worth saving.
 	leastPatience = 150 * time.Millisecond
+	// A phone is called at once while it is asked no more than once in so long, beyond a few times in a row.
+	seldom      = 3 * time.Second
+	timesInARow = 3
 	// A form waits this long for its answers.
 	formWaits = 3 * time.Second
 )
 
 // waitingCalls is the forms that are waiting for one session's word.
 type waitingCalls struct {
-	calls  []waitingCall // the oldest first
-	lastAt time.Duration // when a form last asked; zero if none has
+	calls []waitingCall // the oldest first
+	// busyUntil is when the last form would have asked, had they all been seldom apart.
+	busyUntil time.Duration
 }
 
 type waitingCall struct {
@@ -44,16 +48,16 @@ func (r *Relay) callPatience() time.Duration {
 	return 0
 }
 
-// call has a form wait for a session's word. A phone that has not been asked lately is called at once. The oldest call
-// makes room, and its form will say that the phone has not answered.
+// call has a form wait for a session's word. The oldest call makes room,
+// and its form will say that the phone has not answered.
 func (r *Relay) call(c *clients.Session, call wire.Call) {
 	now, w := r.Clock.Now.Mono, &r.sessions.Of(c).calls
 	due := now
-	if patience := r.callPatience(); w.lastAt != 0 && now-w.lastAt < patience {
-		due += patience
+	if w.busyUntil-now > (timesInARow-1)*seldom {
+		due += r.callPatience()
 	}
 	w.calls = append(w.calls[max(len(w.calls)+1-mostWaitingCalls, 0):], waitingCall{Call: call, since: now, due: due})
-	w.lastAt = now
+	w.busyUntil = min(max(w.busyUntil, now)+seldom, now+(timesInARow+1)*seldom)
 	r.uncalled.Add(c)
 }
 
