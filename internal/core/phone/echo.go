@@ -7,7 +7,7 @@ import (
 	"lifeboat/internal/model/clock"
 )
 
-// An echo only joins other messages, and no more often than this.
+// Unless it is asked for, an echo only joins other messages, and no more often than this.
 const echoEvery = 200 * time.Millisecond
 
 // An echo is the server's last word on its own clock.
@@ -15,6 +15,7 @@ type echo struct {
 	sent     int64
 	got      time.Duration
 	returned time.Duration // when it last went back
+	asked    bool          // a form is waiting for it
 	// The two clocks' difference is least when an echo meets no queue. So the rest of it is how long the last one waited.
 	leastApart, queued time.Duration
 }
@@ -22,10 +23,10 @@ type echo struct {
 // returnEcho must follow all that the phone has to send, since it says that no write is left.
 func (p *Phone) returnEcho(now clock.Now) {
 	e := &p.link.echo
-	if p.link.term == 0 || p.mirror != nil || len(p.outbox.queue) > 0 || now.Mono-e.returned < echoEvery {
+	if p.link.term == 0 || p.mirror != nil || len(p.outbox.queue) > 0 || !e.asked && now.Mono-e.returned < echoEvery {
 		return
 	}
-	e.returned = now.Mono
+	e.returned, e.asked = now.Mono, false
 	p.send(&wire.Echo{Sent: e.sent, Held: (now.Mono - e.got).Milliseconds()})
 }
 

@@ -297,6 +297,9 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.reportKit()
 		p.submit(now)
 		p.sendAccesses()
+		if l.echo.asked {
+			p.returnEcho(now)
+		}
 		if len(p.out.Send) > 0 {
 			p.acknowledge()
 			p.returnEcho(now)

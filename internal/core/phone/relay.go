@@ -113,7 +113,9 @@ func (p *Phone) fromRelay(now clock.Now, m wire.Message) error {
 		}
 		return p.Heard(now).Merge(&l.table, heard.Peer{Followed: m.Relays}, m)
 	case *wire.Calls:
-		p.send(m.Answer(p.answerCall))
+		if p.link.echo.asked = true; len(m.Calls) > 0 {
+			p.send(m.Answer(p.answerCall))
+		}
 	case *wire.Confirmed:
 		if c := l.confirming(m.Nonce); c != nil {
 			c.Relayed, c.Awaited, c.Through, c.Answers = true, m.Awaited, m.Through, append(c.Answers, m.Answers...)

@@ -34,11 +34,13 @@ type busySite struct {
 	*site
 	dice      *rand.Rand
 	air       map[string]time.Duration // by kind of message; a turn is shared among its messages
-	count     map[string]int
+	count     map[string]int           // of each kind's messages
 	played    time.Duration
 	woken     map[server.Conn]bool
 	writtenAt map[event.ID]time.Duration
 	forms     []form
+	shown     int          // how many posts have reached screens
+	lost      wire.Message // if set, the server's messages of this kind never arrive
 	// The longest waits.
 	seen, answered, safe time.Duration
 }
@@ -70,7 +72,7 @@ func newBusySite(t *testing.T, wards int) *busySite {
 // play measures afresh.
 func (b *busySite) play(d time.Duration) {
 	b.air, b.count, b.played = map[string]time.Duration{}, map[string]int{}, d
-	b.seen, b.answered, b.safe = 0, 0, 0
+	b.shown, b.seen, b.answered, b.safe = 0, 0, 0, 0
 	for range d / busyTick {
 		for n := range b.phones {
 			if b.dice.Int64N(int64(writeEvery/busyTick)) == 0 {
@@ -143,6 +145,7 @@ func (b *busySite) drainPhones() {
 			b.t.Fatal(out.Hangup)
 		}
 		for _, e := range p.Mesh().View().TakeArrived() {
+			b.shown++
 			b.seen = max(b.seen, b.now.Mono-b.writtenAt[e.ID])
 		}
 		for _, n := range out.Notices {
@@ -167,7 +170,7 @@ func (b *busySite) drainServer() (busy bool) {
 			turn = early
 		}
 		turn[send.Conn] = append(turn[send.Conn], send.Data)
-		if p := b.conns[send.Conn]; p != nil {
+		if p := b.conns[send.Conn]; p != nil && (b.lost == nil || send.Data[0] != wire.Encode(b.lost)[0]) {
 			p.Receive(b.now, send.Data)
 			b.woken[send.Conn] = true
 		}
@@ -183,14 +186,10 @@ func (b *busySite) drainServer() (busy bool) {
 }
 
 func (b *busySite) charge(way string, turn [][]byte) {
-	if len(turn) > 0 {
-		b.count["turns "+way]++
-	}
 	for _, data := range turn {
 		kind := strings.TrimPrefix(fmt.Sprintf("%T %s", wire.Blank(data[0]), way), "*wire.")
 		b.air[kind] += meanTurnCost/time.Duration(len(turn)) + time.Duration(len(data)+framingBytes)*meanByteCost
 		b.count[kind]++
-		b.count[kind+" B"] += len(data)
 	}
 }
 
@@ -202,15 +201,4 @@ func (b *busySite) points(kinds ...string) (points float64) {
 		}
 	}
 	return points
-}
-
-func TestMeasure(t *testing.T) {
-	b := newBusySite(t, 6)
-	b.play(12 * time.Second)
-	var lines []string
-	for kind := range b.air {
-		lines = append(lines, fmt.Sprintf("%5.2f %s %d/s %d B", b.points(kind), kind, b.count[kind]/12, b.count[kind+" B"]/b.count[kind]))
-	}
-	slices.Sort(lines)
-	t.Log("\n"+strings.Join(lines, "\n"), "\n", b.points(), b.count["turns up"]/12, b.count["turns down"]/12, b.seen, b.answered, b.safe)
 }

@@ -77,13 +77,14 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 // weighMessage has the roll call decide whether a message shows that its phone has nothing left to hand over.
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	_, unasked := m.(*wire.Submit)
+	uploading := !s.writes.outboxes.HandedOver(c) || s.writes.intake.Holds(c)
 	s.roll.Weigh(c, rollcall.Message{
-		Uploading:       !s.writes.outboxes.HandedOver(c) || s.writes.intake.Holds(c),
+		Uploading:       uploading,
 		ReceiptsComing:  s.writes.receipts.Owes(c) || !s.air.lanes.Idle(c, delivery.Prompt),
 		IsUnaskedWrites: unasked,
 	})
 	s.relay.Attend(c)
-	s.relay.Vouched(c, s.roll.Vouched(c.Client))
+	s.relay.Vouched(c, s.roll.Vouched(c.Client), uploading)
 }
 
 func (s *Server) onEcho(c *session, m *wire.Echo) {

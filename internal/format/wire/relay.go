@@ -77,6 +77,7 @@ type Confirm struct {
 }
 
 // Calls is the Confirms that have named a phone since its relay last called it. It answers with Called.
+// A server may send none, and so ask only for an Echo.
 type Calls struct {
 	_     struct{} `cbor:",toarray"`
 	Calls []Call

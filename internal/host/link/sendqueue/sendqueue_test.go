@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // A gate is a sink that takes a message only when the test lets it.
@@ -84,5 +85,44 @@ func TestNothingFollowsAFailedWrite(t *testing.T) {
 			t.Error("a message was written after one was lost")
 		default:
 		}
+	})
+}
+
+// A tally is a sink that notes how many messages each write has.
+type tally struct{ writes chan int }
+
+func (s tally) Write(messages ...[]byte) error {
+	s.writes <- len(messages)
+	return nil
+}
+
+func (s tally) Close() error {
+	close(s.writes)
+	return nil
+}
+
+func TestAMessageThatMayWaitGoesWithTheNextOrWhenItsTimeIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sink, began := tally{make(chan int, 10)}, time.Now()
+		q := New(sink)
+		expect := func(messages int, at time.Duration) {
+			t.Helper()
+			if got := <-sink.writes; got != messages || time.Since(began) != at {
+				t.Fatalf("%d were written after %v, want %d after %v", got, time.Since(began), messages, at)
+			}
+			synctest.Wait()
+		}
+		q.SendWithin(5*time.Second, []byte("a"))
+		time.Sleep(time.Second)
+		q.Send([]byte("b"))
+		expect(2, time.Second)
+		q.SendWithin(5*time.Second, []byte("c"))
+		time.Sleep(time.Second)
+		q.SendWithin(5*time.Second, []byte("d"))
+		expect(2, 6*time.Second)
+		q.SendWithin(5*time.Second, []byte("e"))
+		q.End()
+		expect(1, 6*time.Second)
+		expect(0, 6*time.Second)
 	})
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Topics  func(*event.Event) []post.Topic
 	// Hubs gives the sessions that are to be kept told.
 	Hubs func() []*clients.Session
+	// FreshEcho gives an echo of the present moment, which must be sent.
+	FreshEcho func(*clients.Session) *wire.Echo
 	// Send waits for the disk, and SendNow does not.
 	Send, SendNow func(*clients.Session, wire.Message)
 }

@@ -34,17 +34,22 @@ func (r *RollCall) Echoed(c *clients.Session, m *wire.Echo) *wire.Echo {
 	at := min(max(min(m.Sent, since), 0)+held-held/mostDrift, since)
 	e.emptyAt = max(e.emptyAt, e.welcomed+time.Duration(at)*time.Millisecond)
 	e.returned = true
-	return r.freshEcho(c, echoDueAfter)
+	return r.echoAfter(c, echoDueAfter)
 }
 
 // EchoToJoin gives a fresh echo for a session that is being sent something else, if one will soon be due.
-func (r *RollCall) EchoToJoin(c *clients.Session) *wire.Echo { return r.freshEcho(c, echoJoinsAfter) }
+func (r *RollCall) EchoToJoin(c *clients.Session) *wire.Echo { return r.echoAfter(c, echoJoinsAfter) }
 
-func (r *RollCall) freshEcho(c *clients.Session, after time.Duration) *wire.Echo {
-	now, e := r.clock.Now.Mono, &r.sessions.Of(c).echoes
-	if !e.returned || now-e.sent < after {
+func (r *RollCall) echoAfter(c *clients.Session, age time.Duration) *wire.Echo {
+	if e := &r.sessions.Of(c).echoes; !e.returned || r.clock.Now.Mono-e.sent < age {
 		return nil
 	}
+	return r.FreshEcho(c)
+}
+
+// FreshEcho gives an echo of the present moment, for a session that has reported in the open term.
+func (r *RollCall) FreshEcho(c *clients.Session) *wire.Echo {
+	now, e := r.clock.Now.Mono, &r.sessions.Of(c).echoes
 	e.sent, e.returned = now, false
 	return &wire.Echo{Sent: (now - e.welcomed).Milliseconds()}
 }
