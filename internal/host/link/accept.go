@@ -1,7 +1,9 @@
 package link
 
 import (
+	"bufio"
 	"crypto/tls"
+	"net"
 	"net/http"
 
 	"github.com/gorilla/websocket"
@@ -27,9 +29,20 @@ var upgrader = websocket.Upgrader{
 
 // Accept turns a request into a link. If it cannot, it has answered the request.
 func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
-	socket, err := upgrader.Upgrade(w, r, nil)
+	socket, err := upgrader.Upgrade(corkingWriter{w}, r, nil)
 	if err != nil {
 		return nil, err
 	}
 	return newConn(socket)
+}
+
+// A corkingWriter gives its connection to a WebSocket as a corkable one.
+type corkingWriter struct{ http.ResponseWriter }
+
+func (w corkingWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	return &corkable{Conn: conn}, buffered, nil
 }

@@ -23,6 +23,9 @@ const (
 	readBuffer = 1 << 10
 	// writeBuffer leaves room for a frame's header in a TLS record of the largest size.
 	writeBuffer = 16<<10 - 14
+	// Short messages share a TLS record of up to so many bytes, which saves 22 for each. None of a record can be read
+	// until all of it has come, so it is no longer than a packet.
+	sharedRecord = 1400
 	// writeTimeout is long enough for the largest message on a crowded, slow channel.
 	writeTimeout = 2 * time.Minute
 )
@@ -33,12 +36,14 @@ var writeBuffers sync.Pool
 // A Conn is one link. One goroutine may read while another writes, and any may close.
 type Conn struct {
 	socket  *websocket.Conn
+	frames  *corkable // between the socket and TLS
 	secure  *tls.Conn
 	binding []byte
 }
 
 func newConn(socket *websocket.Conn) (*Conn, error) {
-	secure, ok := socket.NetConn().(*tls.Conn)
+	frames := socket.NetConn().(*corkable)
+	secure, ok := frames.Conn.(*tls.Conn)
 	if !ok {
 		socket.Close()
 		return nil, fmt.Errorf("the link with %s is not under TLS", socket.RemoteAddr())
@@ -50,7 +55,7 @@ func newConn(socket *websocket.Conn) (*Conn, error) {
 		socket.Close()
 		return nil, err
 	}
-	return &Conn{socket: socket, secure: secure, binding: binding}, nil
+	return &Conn{socket: socket, frames: frames, secure: secure, binding: binding}, nil
 }
 
 // Binding returns the 32 bytes that both ends of one TLS connection, and nobody else, can compute (RFC 9266).
@@ -74,9 +79,34 @@ func (c *Conn) Write(messages ...[]byte) error {
 	}
 	if raw, ok := c.secure.NetConn().(*corkable); ok {
 		raw.cork()
-		return errors.Join(c.writeEach(messages), raw.uncork())
+		return errors.Join(c.writeRecords(messages), raw.uncork())
 	}
-	return c.writeEach(messages)
+	return c.writeRecords(messages)
+}
+
+func (c *Conn) writeRecords(messages [][]byte) (err error) {
+	for err == nil && len(messages) > 0 {
+		n := sharingRecord(messages)
+		if n == 1 {
+			err = c.writeEach(messages[:n])
+		} else {
+			c.frames.cork()
+			err = errors.Join(c.writeEach(messages[:n]), c.frames.uncork())
+		}
+		messages = messages[n:]
+	}
+	return err
+}
+
+// sharingRecord is how many of the first messages go in one record. It is at least one.
+func sharingRecord(messages [][]byte) int {
+	bytes := 0
+	for n, message := range messages {
+		if bytes += len(message); bytes > sharedRecord {
+			return max(n, 1)
+		}
+	}
+	return len(messages)
 }
 
 func (c *Conn) writeEach(messages [][]byte) error {

@@ -11,8 +11,8 @@ const corkLimit = 64 << 10
 
 var corkBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// A corkable connection lies under TLS, and can gather several records into one write. Messages that are sent together
-// then share their packets, and so their turn on the air.
+// A corkable connection can gather several writes into one. Under TLS, messages that are sent together then share their
+// packets, and so their turn on the air. Above it, they share a record.
 type corkable struct {
 	net.Conn
 	mu   sync.Mutex

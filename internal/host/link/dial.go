@@ -47,7 +47,7 @@ func (d Dialer) Dial(ctx context.Context, url string) (transport.Link, error) {
 // DialPath is Dial for a link that is taken at another path.
 func (d Dialer) DialPath(ctx context.Context, url, path string) (*Conn, error) {
 	dialer := websocket.Dialer{
-		NetDialTLSContext: d.dialInTime,
+		NetDialTLSContext: d.dialCorkable,
 		ReadBufferSize:    readBuffer,
 		WriteBufferSize:   writeBuffer,
 		WriteBufferPool:   &writeBuffers,
@@ -64,6 +64,14 @@ func (d Dialer) DialPath(ctx context.Context, url, path string) (*Conn, error) {
 		return nil, err
 	}
 	return newConn(socket)
+}
+
+func (d Dialer) dialCorkable(ctx context.Context, network, address string) (net.Conn, error) {
+	secure, err := d.dialInTime(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &corkable{Conn: secure}, nil
 }
 
 // DialTLS opens a TLS connection to a peer that has yet to prove itself, by signing the connection's Binding.

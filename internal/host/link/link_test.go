@@ -166,3 +166,30 @@ func TestAHandshakeHasItsWholeTimeHoweverLateTheAnswerCame(t *testing.T) {
 		}
 	})
 }
+
+func TestShortMessagesShareARecordAndALongOneDoesNotHoldThemUp(t *testing.T) {
+	var air atomic.Int64
+	client, server := pair(t, Dialer{Connect: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return countingConn{conn, &air}, err
+	}})
+	const record, shortHeader, longHeader, mask = 22, 2, 4, 4
+	messages := [][]byte{{1}, {2, 2}, {3, 3, 3}, make([]byte, 3000), {4}, {5}}
+	for _, way := range []struct {
+		from, to transport.Link
+		mask     int64
+	}{{client, server, mask}, {server, client, 0}} {
+		air.Store(0)
+		if err := way.from.Write(messages...); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range messages {
+			if got := must(way.to.Read()); !bytes.Equal(got, want) {
+				t.Fatalf("read %d bytes, want %d", len(got), len(want))
+			}
+		}
+		if want := 3008 + 3*record + 5*shortHeader + longHeader + 6*way.mask; air.Load() != want {
+			t.Errorf("they took %d bytes, want %d", air.Load(), want)
+		}
+	}
+}
