@@ -29,8 +29,9 @@
 //     for its void positions, in each form that it holds them.
 //  3. The server seals again the entries that the revocation allows, and holds the others for review. Each of those is sealed at
 //     its own position once it is accepted (inplace.go).
-//  4. Once every event of the run is in the history and safe, it sends `DropExcluded`. It puts the void positions of such
-//     events on the roster as salvaged, after which they are no exception, and keep no phone from erasing itself.
+//  4. Once every event of the run is in the history and safe, at its own position if it is to go back there, it sends
+//     `DropExcluded`. It puts the void positions of such events on the roster as salvaged, after which they are no exception,
+//     and keep no phone from erasing itself.
 //  5. Once the mission is closed, it does not wait for an event that a run only names. It stores such a run, and any shares
 //     that are too few to decode, and then releases the phone. It does the same for a retiring phone's run, if a stamp of each
 //     such event is written off and no act is pending. For an event with only a void stamp, it puts a trace on the roster, and

@@ -108,17 +108,30 @@ func (q *Queue) BorneOut() []event.Entry {
 	return entries
 }
 
-// borneOutBefore is told of the last position that is about to be admitted, if there is one.
-func (q *Queue) borneOutBefore(last event.Position) ([]event.Entry, error) {
+// goingBack is the events whose borne out entries the ledger has yet to have. A later stamp of one does not stand in for that entry.
+func (q *Queue) goingBack() map[event.ID]bool {
+	ids := map[event.ID]bool{}
+	for _, stamp := range q.freeStamps(q.isBorneOut(event.Position{})) {
+		ids[stamp.ID] = true
+	}
+	return ids
+}
+
+// isBorneOut is told of the last position that is about to be admitted, if there is one.
+func (q *Queue) isBorneOut(last event.Position) func(held.Stamp) bool {
 	h := q.history
 	if admitted := h.Roster.Admitted(); len(admitted) > 0 && last.Before(admitted[len(admitted)-1].Last()) {
 		last = admitted[len(admitted)-1].Last()
 	}
-	due := func(s held.Stamp) bool {
+	return func(s held.Stamp) bool {
 		plausible := q.plausible[s.ID] == s.At
 		return h.HasEvent(s.ID) && (plausible || s.At.Before(last) || !h.Void.Has(s.At)) || plausible && q.returning[s.ID]
 	}
-	return q.entriesOf(due, func(id event.ID) (*event.Event, error) {
+}
+
+func (q *Queue) borneOutBefore(last event.Position) ([]event.Entry, error) {
+	h := q.history
+	return q.entriesOf(q.isBorneOut(last), func(id event.ID) (*event.Event, error) {
 		if !h.HasEvent(id) {
 			e, err := held.Read(q.store, held.Key(id))
 			return &e, err
@@ -132,12 +145,7 @@ func (q *Queue) borneOutBefore(last event.Position) ([]event.Entry, error) {
 // ids stand for. It forgets those that can never be of use.
 func (q *Queue) entriesOf(test func(held.Stamp) bool, writeOf func(event.ID) (*event.Event, error)) (entries []event.Entry, _ error) {
 	h := q.history
-	var stamps []held.Stamp
-	for stamp := range q.entries {
-		if stamp.At.Term <= h.Term() && q.isFree(stamp.At) && test(stamp) {
-			stamps = append(stamps, stamp)
-		}
-	}
+	stamps := q.freeStamps(test)
 	if len(stamps) == 0 {
 		return nil, nil
 	}
@@ -159,6 +167,16 @@ func (q *Queue) entriesOf(test func(held.Stamp) bool, writeOf func(event.ID) (*e
 		}
 	}
 	return oneAtEach(entries), nil
+}
+
+// freeStamps is those of the stored entries that pass a test, and whose positions are free.
+func (q *Queue) freeStamps(test func(held.Stamp) bool) (stamps []held.Stamp) {
+	for stamp := range q.entries {
+		if stamp.At.Term <= q.history.Term() && q.isFree(stamp.At) && test(stamp) {
+			stamps = append(stamps, stamp)
+		}
+	}
+	return stamps
 }
 
 // oneAtEach puts entries in order, and keeps the first that was given for each position.

@@ -42,11 +42,12 @@ func (s *Salvager) noteUnsalvaged(at event.Position, id event.ID) {
 // given says which of some positions are not yet safe.
 func (s *Salvager) TakeSalvaged(unsafe func(event.Spans) event.Spans) event.Spans {
 	s.learnTraces()
+	goingBack := s.queue.goingBack()
 	movedTo := map[event.Position]event.Span{}
 	for at, id := range s.unsalvaged {
 		if !s.history.Void.Has(at) { // it has been admitted
 			delete(s.unsalvaged, at)
-		} else if stamps := s.history.Provable(id); len(stamps) > 0 {
+		} else if stamps := s.history.Provable(id); len(stamps) > 0 && !goingBack[id] {
 			movedTo[at] = stamps[0].Span()
 		}
 	}

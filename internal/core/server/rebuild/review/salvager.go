@@ -301,6 +301,7 @@ func (s *Salvager) Due(now time.Duration) bool {
 // nor for rejected events once their rejections are safe. Other phones keep those, since they can still be accepted.
 // No phone need keep a docket whose events are safe in wrappers.
 func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.Spans, rejectionsSafe bool) (releases []Release) {
+	goingBack := s.queue.goingBack()
 	ofStayers := map[runstore.Mark]bool{}
 	ofLeavers := map[runstore.Mark]bool{}
 	for _, c := range s.clients.Seated() {
@@ -314,6 +315,7 @@ func (s *Salvager) Releases(unsafe func(event.Spans) event.Spans, givenUp event.
 		for _, mark := range s.held.Of(c.Client).Marks {
 			if _, judged := needless[mark]; !judged {
 				stamps, all := s.stampsOf(mark, unawaited, rejectionsSafe && retiring)
+				all = all && !slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return goingBack[id] })
 				needless[mark] = all && len(unsafe(stamps)) == 0
 				if needless[mark] && slices.ContainsFunc(s.examined[mark], func(id event.ID) bool { return s.isTrace(mark, id, unawaited) }) {
 					s.keepIndex(s.namesOnly[mark].run)
