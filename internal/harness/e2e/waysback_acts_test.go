@@ -75,12 +75,27 @@ func (s *scene) revokeStolen() { s.operate("revoke", "server", "--kit", s.kit, s
 
 func (s *scene) nightReturns() {
 	s.switchOnPhones(nightPhones...)
-	if s.nightWasCut = s.isCut(); !s.nightWasCut {
-		eventually(s.t, "the server has the night's records", func() bool {
-			text := s.server.everything()
-			return strings.Contains(text, savedAtNight) && strings.Contains(text, copiedOnly)
+	if s.nightWasCut = s.isCut(); s.nightWasCut {
+		return
+	}
+	eventually(s.t, "the server has the night's records", func() bool {
+		text := s.server.everything()
+		return strings.Contains(text, savedAtNight) && strings.Contains(text, copiedOnly)
+	})
+	if !s.nightWasPassedOn {
+		return
+	}
+	// That may have been the bare write, stamped afresh. The step is over only when its first stamp has gone wherever that can.
+	for _, name := range slices.Concat(dayPhones, holderPhones) {
+		eventually(s.t, name+" has the night's first stamp", func() bool {
+			return len(s.unerased([]string{name})) == 0 || s.hasFirstStamp(s.rescue(name))
 		})
 	}
+	eventually(s.t, "the server lists it at its first place", func() bool {
+		history, _, _ := try("export", "--partial", "--data", s.server.dir)
+		return s.hasFirstStamp(history)
+	})
+	s.server.awaitStickAsOfNow()
 }
 
 func (s *scene) heldIDs() (ids []string) {
@@ -159,7 +174,9 @@ func (s *scene) closeMission() {
 
 // carriesAHeldWrite is true of a phone to which the reader copied its writes, as it does if it is slow to reach the server.
 // No archive has those, so that phone rightly does not erase itself.
-func (s *scene) carriesAHeldWrite(name string) bool {
+func (s *scene) carriesAHeldWrite(name string) bool { return s.carriesAny(name, s.heldIDs()...) }
+
+func (s *scene) carriesAny(name string, ids ...string) bool {
 	st, err := folder.ReadStore(s.path(name), nil)
 	if err != nil {
 		return false // the phone is running
@@ -169,9 +186,8 @@ func (s *scene) carriesAHeldWrite(name string) bool {
 	if err != nil {
 		return false // it is erasing itself
 	}
-	held := s.heldIDs()
 	for id := range phone.Carried().IDs().All() {
-		if slices.Contains(held, id.String()) {
+		if slices.Contains(ids, id.String()) {
 			return true
 		}
 	}

@@ -98,7 +98,9 @@ type scene struct {
 	positions map[string]string // of the records that were saved
 	cutAfter  time.Duration     // how long the step that is cut may run; zero for the others
 
-	// A cut can come when the night's phones have passed a write to other phones, and its stamp to nobody.
+	// An author passes its saved writes on, with no stamps, if the server dies before they are on many phones.
+	nightWasPassedOn bool
+	// A cut can come when the night's phones have given such a write to other phones, and its stamp to nobody.
 	nightWasCut bool
 
 	// What the acts leave:
@@ -142,6 +144,8 @@ func newScene(t *testing.T, gap bool) *scene {
 	s.recordWithPicture("locum", copiedOnly, "copied")
 	s.destroyPhone(s.phones["locum"])
 	s.switchOff(nightPhones...)
+	nia := s.phones["nia"]
+	s.nightWasPassedOn = slices.ContainsFunc(nightPhones, func(name string) bool { return s.carriesAny(name, nia.told("safe")[nia.lines].ID) })
 	s.writeAlone("reader", allergyTo(underReview))
 	held := int64(1)
 	if gap {
@@ -230,13 +234,18 @@ func (s *scene) powerCut() {
 // copyFor is the scene in folders of its own, with nothing running.
 func (s *scene) copyFor(t *testing.T) *scene {
 	copied := *s
-	copied.site = &site{t: t, root: t.TempDir(), kit: s.kit}
+	copied.site = &site{t: t, root: t.TempDir(), kit: s.newestKit()}
 	copied.phones = map[string]*phone{}
 	check(t, os.CopyFS(copied.root, os.DirFS(s.root)))
-	if _, err := os.Stat(s.path("new kit")); err == nil { // once it has been printed, it may be all that the operator has
-		copied.kit = s.path("new kit")
-	}
 	return &copied
+}
+
+// newestKit may be all that the operator has, once it has been printed.
+func (s *scene) newestKit() string {
+	if _, err := os.Stat(s.path("new kit")); err == nil {
+		return s.path("new kit")
+	}
+	return s.kit
 }
 
 // comeBack checks that a way gives its records, in the history or for review. After a closing, the archive counts too.
@@ -272,20 +281,33 @@ func (s *scene) comeBack(way wayBack) {
 }
 
 // awaitFirstStamp gives the history once the night's record is back at its first place. A server that gets that write before
-// its stamp can only stamp it afresh, and must move it back when a phone with the stamp comes.
+// its stamp can only stamp it afresh. It must move it back when the stamp comes, and may not vouch for its history before then.
+// Only after a cut may that take phones which the way lacks.
 func (s *scene) awaitFirstStamp(way wayBack) (text string) {
 	if s.back == nil {
 		s.back = s.serve("second", s.server.address())
 	}
-	if !slices.Contains(way.gives, savedAtNight) {
+	if s.nightWasCut && !slices.Contains(way.gives, savedAtNight) {
 		s.switchOnPhones(nightPhones...)
 	}
 	read := s.readerOf(s.back)
 	eventually(s.t, "the night's record is back at its first place", func() bool {
-		text = read()
-		return nightsPosition(text) == s.positions[savedAtNight]
+		vouched := s.back.statusField("[state,except.0]|@ugly").Raw == `["whole"]`
+		if text = read(); vouched && s.hasSecondStamp(text) {
+			s.t.Fatalf("the server is whole with no exception, and has %s at %s", savedAtNight, nightsPosition(text))
+		}
+		return s.hasFirstStamp(text)
 	})
 	return text
+}
+
+func (s *scene) hasSecondStamp(text string) bool {
+	at := nightsPosition(text)
+	return at != "" && positionOf(s.t, at).Term > positionOf(s.t, s.positions[savedAtNight]).Term
+}
+
+func (s *scene) hasFirstStamp(text string) bool {
+	return nightsPosition(text) == s.positions[savedAtNight]
 }
 
 func nightsPosition(text string) string {
@@ -294,7 +316,7 @@ func nightsPosition(text string) string {
 
 // checkOrder also requires each saved record to have the position that its phone was told of.
 func (s *scene) checkOrder(way wayBack, text string) {
-	if at := nightsPosition(text); s.nightWasCut && at != "" && positionOf(s.t, at).Term > positionOf(s.t, s.positions[savedAtNight]).Term {
+	if s.nightWasPassedOn && (s.back != nil || s.nightWasCut) && s.hasSecondStamp(text) {
 		text = s.awaitFirstStamp(way)
 	}
 	var listed []string

@@ -62,8 +62,21 @@ var waysBack = map[string]wayBack{
 	}},
 	"an archive": {gives: []string{savedByAll}, hasAllTheDays: true, hasNoPhone: true, take: func(s *scene) func() string {
 		archive := run(s.t, "export", "--partial", "--format", "archive", "--data", s.path("second"), "--kit", s.kit)
-		return func() string { return archive }
+		return func() string { return withoutSecondStamps(archive) }
 	}},
+}
+
+// withoutSecondStamps is an archive's history. It lists every stamp by position, and an event counts at its first.
+func withoutSecondStamps(archive string) string {
+	var history strings.Builder
+	listed := map[string]bool{}
+	for line := range strings.Lines(archive) {
+		if id := gjson.Get(line, "id").Str; id == "" || !listed[id] {
+			listed[id] = true
+			history.WriteString(line)
+		}
+	}
+	return history.String()
 }
 
 // unerased leaves out a phone that the power cut caught at the end of erasing itself, too. It has only its keys left.
@@ -80,7 +93,7 @@ func (s *scene) rebuildFrom(names ...string) *server {
 }
 
 func (s *scene) rescue(name string) string {
-	records, _, _ := try("phone", "export", "--partial", "--kit", s.kit, s.path(name))
+	records, _, _ := try("phone", "export", "--partial", "--kit", s.newestKit(), s.path(name))
 	return records
 }
 
