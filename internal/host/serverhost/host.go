@@ -71,6 +71,8 @@ type Config struct {
 	Disk    diskstore.Options
 	// DiskSpace gives the bytes that are free in a folder, and in all. By default it asks the system.
 	DiskSpace func(dir string) (free, total uint64)
+	// TakePort opens the port at Listen. By default it asks the system.
+	TakePort func(network, address string) (net.Listener, error)
 	// Interfaces lists the machine's addresses. By default it asks the system.
 	Interfaces func() ([]net.Addr, error)
 	// FindServers searches once for the site's servers. By default it asks by multicast DNS, if MDNS is set.
@@ -91,6 +93,9 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.Clock == nil {
 		c.Clock = clock.System()
+	}
+	if c.TakePort == nil {
+		c.TakePort = net.Listen
 	}
 	if c.Interfaces == nil {
 		c.Interfaces = net.InterfaceAddrs

@@ -49,7 +49,7 @@ func (w *web) stopAnnouncing() {
 }
 
 func (h *Host) listen() error {
-	listener, err := openPort(h.cfg.Listen)
+	listener, err := openPort(h.cfg.TakePort, h.cfg.Listen)
 	if err != nil {
 		return err
 	}

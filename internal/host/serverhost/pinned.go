@@ -71,8 +71,8 @@ func (p pin) moved(urls []string, to netip.Addr) []string {
 // A port is a listener that can move to another of the machine's addresses.
 type port struct{ current atomic.Pointer[net.Listener] }
 
-func openPort(address string) (*port, error) {
-	listener, err := net.Listen("tcp", address)
+func openPort(listen func(network, address string) (net.Listener, error), address string) (*port, error) {
+	listener, err := listen("tcp", address)
 	if _, number, _ := net.SplitHostPort(address); errors.Is(err, syscall.EADDRNOTAVAIL) {
 		return nil, fmt.Errorf("cannot listen on %q, since this machine does not have that address. "+
 			"Have the router give it that one, or use --listen :%s for whichever it has", address, number)
