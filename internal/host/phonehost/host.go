@@ -51,7 +51,7 @@ type Config struct {
 	// Quiet, if set, is told over and over whether the phone may be suspended, on the same goroutine as Report.
 	Quiet func(quiet.Decision)
 	// Report, if set, is given each output that has notices, charts, colleagues' writes or a hang-up, once it is durable.
-	// It is called in order, on one goroutine, and may call Do and Write.
+	// It is called in order, on one goroutine, and may call Do and Write. The engine goes on sending meanwhile.
 	Report func(phone.Output)
 	Log    *slog.Logger
 }
@@ -66,6 +66,8 @@ type Host struct {
 	woken   wake.Signal // the phone has woken
 	seek    wake.Signal // its hub has found a server
 	refused wake.Signal // the store does not sync
+
+	unreported chan *step // from the pump to reportSteps
 
 	endEnquiry context.CancelFunc // the pump's; nil unless the link is in doubt
 
@@ -96,11 +98,13 @@ func Start(p *phone.Phone, cfg Config) *Host {
 	h := &Host{
 		cfg: cfg, stop: stop, life: ctx, phone: p, asleep: cfg.Asleep, putToSleep: cfg.Asleep,
 		input: wake.New(), woken: wake.New(), seek: wake.New(), refused: wake.New(), peers: map[mesh.Link]*peer{},
+		unreported: make(chan *step, mostUnreported),
 	}
 	p.Mesh().View().Topics = cfg.Topics
 	p.Mesh().SetEnabled(cfg.Clock(), cfg.DialPeer != nil && !cfg.Asleep)
 	h.input.Raise()
 	h.running.Go(func() { h.pump(ctx) })
+	h.running.Go(h.reportSteps)
 	h.running.Go(func() { h.stayLinked(ctx) })
 	if cfg.Reserve != nil {
 		h.running.Go(func() { h.keepReserve(ctx) })

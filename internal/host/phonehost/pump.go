@@ -2,7 +2,6 @@ package phonehost
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -20,6 +19,7 @@ const (
 // pump turns the engine's output into action. Input goes on arriving while it waits for the disk, so one sync
 // covers however much came during the last.
 func (h *Host) pump(ctx context.Context) {
+	defer close(h.unreported)
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -101,18 +101,8 @@ func (h *Host) carryOut(ctx context.Context, s step) {
 		}
 	}
 	h.servePeers(ctx, s.Peers)
-	if h.cfg.Report != nil && (len(s.Notices)+len(s.Charts)+len(s.Damaged) > 0 || s.Peers.Posts || s.Hangup != nil) {
-		h.cfg.Report(s.Output)
-	}
-	if len(s.Notices) > 0 {
-		h.mu.Lock()
-		h.phone.Told(h.cfg.Clock(), s.Notices)
-		h.mu.Unlock()
-	}
-	h.reportQuiet(s)
-	for _, done := range slices.Concat(s.flushers, s.settlers) {
-		close(done)
-	}
+	s.Send, s.Peers.Send = nil, nil
+	h.unreported <- &s
 }
 
 // syncStore tries until the store syncs. It is false if the host was stopped first, or the engine goes on without.
