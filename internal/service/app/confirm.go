@@ -13,7 +13,6 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/relay/heard"
-	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -161,15 +160,29 @@ func (c *check) fetchBeds(ward string) {
 
 // lacksListed reports whether a phone has answered with a write that is on none of some charts.
 func (c *check) lacksListed(charts []event.Entity) bool {
-	return slices.ContainsFunc(c.confirmation.Answers, func(a post.Answer) bool {
-		return !c.files().Reaches(a.Unposted) || slices.ContainsFunc(a.Listed, func(id event.ID) bool { return !c.isFiled(id, charts...) && !c.shutOut(id) })
-	})
+	var listed []event.ID
+	for _, a := range c.confirmation.Answers {
+		if !c.files().Reaches(a.Unposted) {
+			return true
+		}
+		listed = append(listed, a.Listed...)
+	}
+	return slices.ContainsFunc(c.unfiled(listed, charts), func(id event.ID) bool { return !c.shutOut(id) })
 }
 
-func (a *App) isFiled(id event.ID, charts ...event.Entity) bool {
-	return slices.ContainsFunc(charts, func(chart event.Entity) bool {
-		return slices.ContainsFunc(a.files().History(chart), func(e event.Entry) bool { return e.ID == id && e.Body != nil })
-	})
+// unfiled gives those of some writes that are on none of some charts. It puts each chart in order only once: in a long
+// outage, colleagues name hundreds of a busy chart's writes.
+func (a *App) unfiled(ids []event.ID, charts []event.Entity) []event.ID {
+	if len(ids) == 0 {
+		return nil
+	}
+	filed := map[event.ID]bool{}
+	for _, chart := range charts {
+		for _, e := range a.files().History(chart) {
+			filed[e.ID] = filed[e.ID] || e.Body != nil
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id event.ID) bool { return filed[id] })
 }
 
 // doubtOfColleagues has staff ask before they give a dose that may have been given already. The dose is nil for other care that could harm.

@@ -85,9 +85,7 @@ func (a *App) lacksNamed(chain event.Entity) bool {
 			owed = append(owed, o.ID)
 		}
 	}
-	return slices.ContainsFunc(owed, func(id event.ID) bool {
-		return !a.isFiled(id, append([]event.Entity{chain}, a.files().Kin(chain)...)...)
-	})
+	return len(owed) > 0 && len(a.unfiled(owed, append([]event.Entity{chain}, a.files().Kin(chain)...))) > 0
 }
 
 // missedSaved says so if the server saved records after this app's last sync, which no hub can give it.
