@@ -40,6 +40,8 @@ type Holding struct {
 	BulkyRoom int64
 	// Relays says that it is a hub itself, and so wants every write.
 	Relays bool
+	// Slow is as in Hub. Such a phone is given spread copies only where its ward needs it.
+	Slow bool
 	// Left is the last other relay that it used, if it has lately used one.
 	Left *Left
 	// SyncedAt is when it last had a full sync, by that server's clock, in Unix milliseconds.

@@ -58,7 +58,7 @@ func (l *link) spreadPeer() spread.Peer {
 func (m *Mesh) stepSpreader(siteTime int64) {
 	short := m.congested() || m.hub.air.justQueued(m.running) || m.view.Narrowed()
 	s := spread.Situation{
-		Serverless: m.serverless(), SiteTime: siteTime, Standby: m.self.Powered && len(m.self.Addresses) > 0,
+		Serverless: m.serverless(), SiteTime: siteTime, Slow: m.self.Slow, Standby: m.self.Powered && len(m.self.Addresses) > 0,
 		Rush:     (m.inRush() || m.sinceServed() < m.spread(m.perPhone(spreadingWaitPerPhone))) && !m.inRound,
 		AirShort: short, Yield: !short && !m.view.HasAirToSpare(),
 		Copying: slices.ContainsFunc(m.author.parcels, (*parcel).underWay),

@@ -5,7 +5,7 @@
 //
 //   - The hub takes every write that it lacks. So it needs no author, and gets whatever a phone brings from another network.
 //   - The member takes the writes of the authors that are placed on it. Each author is placed on 24 of the phones that have lately
-//     been in reach, some in every ward.
+//     been in reach, some in every ward. Phones with slow radios are spared where most of their ward's are fast.
 //   - A member that is a hub too takes everything. So does a *walker*, which has come from a relay that this hub cannot reach.
 //     At a hotspot that has only a small part of the site, any phone may walk, and each takes every record.
 //

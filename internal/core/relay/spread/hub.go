@@ -43,6 +43,7 @@ type seat struct {
 	room      wire.Room
 	reads     bool
 	relays    bool
+	slow      bool
 	walker    bool
 	syncedAt  int64
 	fetches   bool           // it has been told to fetch what its ward has missed
@@ -71,7 +72,7 @@ func (st *seat) due(now time.Duration) bool { return st.Link != 0 && !st.owes &&
 
 // leave keeps only what placement needs. A phone in a pocket will be back within a sync period.
 func (st *seat) leave(now time.Duration) {
-	*st = seat{Peer: Peer{Phone: st.Phone}, leftAt: now, room: st.room, relays: st.relays, syncedAt: st.syncedAt, fetches: st.fetches}
+	*st = seat{Peer: Peer{Phone: st.Phone}, leftAt: now, room: st.room, relays: st.relays, slow: st.slow, syncedAt: st.syncedAt, fetches: st.fetches}
 }
 
 // FromMember takes a member's message.
@@ -88,7 +89,7 @@ func (s *Spreader) FromMember(from Peer, message *wire.Holding) error {
 	st.bulky, st.bulkyRoom = st.bulky.Union(message.Bulky), message.BulkyRoom
 	member, _ := s.enrolment(from.Phone)
 	reads := member.Role.Reads() // any other is given no more than its part
-	st.reads, st.syncedAt = reads, message.SyncedAt
+	st.reads, st.slow, st.syncedAt = reads, message.Slow, message.SyncedAt
 	st.room, st.relays, st.walker = message.Room, reads && message.Relays, reads && s.fromElsewhere(message.Left)
 	if message.Answers {
 		s.charge(message.Bundle)
@@ -223,14 +224,14 @@ func (s *Spreader) takenBy(st *seat, all bool) takes {
 
 // placement is over the members that have room and are answering, and are not hubs.
 func (s *Spreader) placement() placement {
-	wards := map[event.PhoneID]string{}
+	wards, slow := map[event.PhoneID]string{}, map[event.PhoneID]bool{}
 	for _, st := range s.hub.seats {
 		member, trusted := s.enrolment(st.Phone)
 		if trusted && st.room != wire.RoomNone && !st.relays && !s.silent(st) {
-			wards[st.Phone] = words.WardKey(member.Ward)
+			wards[st.Phone], slow[st.Phone] = words.WardKey(member.Ward), st.slow
 		}
 	}
-	return placeOn(wards)
+	return placeOn(wards).sparing(slow)
 }
 
 func (s *Spreader) silent(st *seat) bool { return st.owes && s.time.Now-st.owesSince > 2*s.turn() }

@@ -88,7 +88,7 @@ func (s *Spreader) tell(message *wire.Holding) {
 	m.told = m.told.Union(message.Others)
 	m.room, m.bulkyRoom, m.relays = s.room(), s.cfg.Phone.BulkyRoom(), s.relaying()
 	message.Room, message.BulkyRoom, message.Relays, message.Left = m.room, m.bulkyRoom, m.relays, s.lastLeft()
-	message.SyncedAt = s.cfg.Phone.SyncedAt()
+	message.Slow, message.SyncedAt = s.situation.Slow, s.cfg.Phone.SyncedAt()
 	m.lookAt = s.time.Now + s.turn()*5/4 // the hub's own turn usually comes first, and the answer has the news
 	s.cfg.Send(m.hub.Link, message)
 }

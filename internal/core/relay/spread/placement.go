@@ -45,13 +45,26 @@ func placeOn(wardOf map[event.PhoneID]string) placement {
 	return p
 }
 
+// sparing takes out a ward's slow phones, if the rest are most of the ward and more than its quota. A copy on a slow phone
+// takes about seven times the air. The quotas stay as they are, so each write is on as many phones of each ward.
+func (p placement) sparing(slow map[event.PhoneID]bool) placement {
+	for ward, phones := range p.phones {
+		fast := slices.DeleteFunc(slices.Clone(phones), func(phone event.PhoneID) bool { return slow[phone] })
+		if 2*len(fast) > len(phones) && len(fast) > p.quota[ward] {
+			p.phones[ward] = fast
+		}
+	}
+	return p
+}
+
 // takes reports whether a lot of an author's writes is placed on some phone. All that may be joined is in lot zero. Each bulky
 // stretch is a lot of its own, so that the pictures of one busy camera do not all fall on the same phones.
 type takes func(author event.PhoneID, lot uint32) bool
 
 func (p placement) takes(phone event.PhoneID) takes {
-	ward, placed := p.wardOf[phone]
+	ward := p.wardOf[phone]
 	others, quota := p.phones[ward], p.quota[ward]
+	placed := slices.Contains(others, phone)
 	return func(author event.PhoneID, lot uint32) bool {
 		key := author + event.PhoneID(lot)
 		own, ahead := score(key, phone), 0

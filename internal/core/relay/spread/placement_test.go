@@ -47,3 +47,32 @@ func TestEachAuthorIsOnEnoughPhonesOfEveryWardAndStaysThere(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowPhonesAreSparedOnlyWhereTheirWardCanDoWithoutThem(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		wardOf, slow, fast := map[event.PhoneID]string{}, map[event.PhoneID]bool{}, map[string]int{}
+		wards, slowShare := 1+random.IntN(8), random.Float64()
+		var author event.PhoneID
+		for range 1 + random.IntN(250) {
+			author = event.PhoneID(random.Uint32())
+			wardOf[author], slow[author] = fmt.Sprint(random.IntN(wards)), random.Float64() < slowShare
+			if !slow[author] {
+				fast[wardOf[author]]++
+			}
+		}
+		want, _ := holdersOf(author, wardOf)
+		got, all, p := map[string]int{}, placeOn(wardOf), placeOn(wardOf).sparing(slow)
+		for phone, ward := range wardOf {
+			if !p.takes(phone)(author, 0) {
+				continue
+			}
+			if got[ward]++; slow[phone] && fast[ward] > max(len(all.phones[ward])/2, Copies) {
+				t.Fatalf("seed %d: a slow phone has a copy, beside %d fast ones", seed, fast[ward])
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Fatalf("seed %d: the wards have %v copies, and would have had %v", seed, got, want)
+		}
+	}
+}

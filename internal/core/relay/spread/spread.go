@@ -73,6 +73,7 @@ type Situation struct {
 	Serverless bool
 	Hubs       []Peer // those that it is a member of, the best first
 	Standby    bool   // it is always on and can listen, so it may become the hub
+	Slow       bool   // its radio is much slower than the others'
 	Rush       bool   // the server has only just gone, or come, and handshakes need the air
 	Copying    bool   // first copies of its own writes are under way
 	AirShort   bool
