@@ -7,7 +7,7 @@ import (
 )
 
 // Each dose has every phone of its ward called, and on a busy site that would take more turns on the air than all else.
-// So a relay calls a phone at once only if it has not just done so. Otherwise the calls wait, and go in one turn with each
+// So a relay calls a phone at once only if it is quiet, and has not just done so. Otherwise the calls wait, and go in one turn with each
 // other and with the phone's posts. Their answers come back in one turn too.
 
 const (
@@ -21,6 +21,7 @@ const (
 type waitingCalls struct {
 	calls  []waitingCall // the oldest first
 	sentAt time.Duration
+	dueAt  time.Duration // zero while none waits
 }
 
 type waitingCall struct {
@@ -40,9 +41,18 @@ func (v *View) callPeriod() time.Duration {
 	return 0 // with so few peers, turns are not worth saving
 }
 
-// callsDue reports whether a peer has calls waiting, and was last sent any so long ago.
-func (v *View) callsDue(p *peer, after time.Duration) bool {
-	return len(p.calls.calls) > 0 && v.time.Now-p.calls.sentAt >= after && !v.holdsBack(p)
+// callsDue reports whether a peer's calls have waited for as long as they may.
+func (v *View) callsDue(p *peer) bool {
+	c := &p.calls
+	if len(c.calls) > 0 && c.dueAt == 0 {
+		c.dueAt = v.dueAfter(c.sentAt, v.callPeriod())
+	}
+	return len(c.calls) > 0 && v.time.Now >= c.dueAt && !v.holdsBack(p)
+}
+
+// callsMayJoin reports whether a peer's calls should go with a batch. Their answers take a turn of their own.
+func (v *View) callsMayJoin(p *peer) bool {
+	return len(p.calls.calls) > 0 && v.time.Now-p.calls.sentAt >= v.callPeriod()/2 && !v.holdsBack(p)
 }
 
 // sendCalls leaves out those whose forms have stopped waiting.

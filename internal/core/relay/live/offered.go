@@ -21,11 +21,17 @@ func (v *View) postsAt(l Link) bool {
 }
 
 // leftTo is the writes whose posts wait to go with an offer. The phone does not count as heard until they have.
-func (v *View) leftTo(o Offering) stretch.Ranges {
+// A record of care waits only while the channel is jammed, since the offer before it can take half of the time in which it is to be seen.
+func (v *View) leftTo(o Offering) (left stretch.Ranges) {
 	if !v.postsAt(o.At) {
 		return nil
 	}
-	return o.IDs
+	for id := range o.IDs.Minus(v.author.posted).All() {
+		if v.congested || post.AllRoutine(v.ownTopics(id)) {
+			left.Add(id)
+		}
+	}
+	return left
 }
 
 // PostWith posts some new writes that the caller is sending on a link, if that is where the phone posts.
