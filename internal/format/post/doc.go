@@ -12,8 +12,8 @@
 //	topic  = 30 bits of the SHA-256 of its name, and 2 for its limit
 //	digest = [topic, [[last second, count, exclusive or of 32 bits of each post's SHA-256]…]]
 //
-// A digest's newest mark covers 8 posts, and each older one covers four times as many, up to 64. A batch's writes, each after
-// its length, are one zstd frame whose dictionary is the last 32 KiB that went the same way.
+// A digest's newest mark covers 8 posts, and each older one covers four times as many, up to 64. A batch's writes are packed
+// by package predict. Its news is one zstd frame, whose dictionary is the last 32 KiB of news that went the same way.
 //
 // A [Row] and an [Answer] are signed after `lifeboat 1 row\n` and `lifeboat 1 answer\n`: the site's key, and then their fields
 // as a CBOR array, with a signature of zeros.

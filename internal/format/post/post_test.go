@@ -54,9 +54,13 @@ func TestLaterBatchesAreCompressedAgainstEarlierOnes(t *testing.T) {
 }
 
 func TestABatchThatExpandsPastTheLimitIsRefused(t *testing.T) {
-	packed := new(post.Stream).Compress(bytes.Repeat([]byte{1}, post.MaxBatchBytes+1))
-	if _, err := new(post.Stream).Expand(packed); err == nil {
+	packed := new(post.NewsStream).Compress(bytes.Repeat([]byte{1}, post.MaxBatchBytes+1))
+	if _, err := new(post.NewsStream).Expand(packed); err == nil {
 		t.Fatal("it was expanded")
+	}
+	signatures, packed := new(post.Stream).Pack(slices.Repeat([]post.Post{dose(1)}, post.MaxBatchBytes/len(dose(1))+1))
+	if _, err := new(post.Stream).Unpack(signatures, packed); err == nil {
+		t.Fatal("its posts were unpacked")
 	}
 }
 
@@ -77,8 +81,8 @@ func TestASenderMayShortenItsStreamAtAnyTime(t *testing.T) {
 	var out, in post.Stream
 	for n := range 200 {
 		out.Short = n/50%2 == 1
-		plain := bytes.Repeat(fmt.Appendf(nil, "batch %d of many, ", n%40), 50)
-		if got, err := in.Expand(out.Compress(plain)); err != nil || !bytes.Equal(got, plain) {
+		batch := slices.Repeat([]post.Post{dose(uint32(n%40 + 1))}, 10)
+		if got, err := in.Unpack(out.Pack(batch)); err != nil || !reflect.DeepEqual(got, batch) {
 			t.Fatalf("batch %d is %q: %v", n, got, err)
 		}
 	}

@@ -140,6 +140,9 @@ func (v *View) sendBatch(p *peer, posts []post.Post, withBacklog bool) {
 	news.Done = f.takeDone(&v.pool)
 	batch.CaughtUp = len(f.backlogs) == 0 && len(f.cut) <= wire.MaxTopics
 	news.Cut = f.takeCut()
+	if !v.onServer {
+		p.out.posts.Short = !v.hub // a member posts little, and its hub has hundreds like it
+	}
 	batch.Signatures, batch.Packed = p.out.posts.Pack(posts)
 	if v.onServer && !f.all { // a phone takes its server's word, and passes none of these on
 		batch.Signatures = nil

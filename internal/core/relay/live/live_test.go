@@ -144,7 +144,7 @@ func TestMessagesBeyondTheLimitsAreRefused(t *testing.T) {
 		"too many topics": &wire.Watch{Number: 2, Add: make([]wire.Digest, wire.MaxTopics+1)},
 		"too many marks":  &wire.Watch{Number: 2, Add: []wire.Digest{{Marks: make([]wire.Mark, wire.MaxMarks+1)}}},
 		"not a batch":     &wire.Posts{Packed: []byte("x")},
-		"a negative age":  &wire.Posts{News: new(post.Stream).Compress(pack.Encode(wire.PostsNews{Heard: []wire.Heard{{Age: -1}}}))},
+		"a negative age":  &wire.Posts{News: new(post.NewsStream).Compress(pack.Encode(wire.PostsNews{Heard: []wire.Heard{{Age: -1}}}))},
 	} {
 		if newBench(t).Receive(writer, message) == nil {
 			t.Errorf("%s: taken", name)

@@ -10,7 +10,8 @@ import (
 
 // streams compresses the batches that go one way on one link.
 type streams struct {
-	posts, news post.Stream
+	posts post.Stream
+	news  post.NewsStream
 }
 
 func (s *streams) packNews(news wire.PostsNews) []byte {
