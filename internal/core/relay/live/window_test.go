@@ -164,3 +164,19 @@ func TestCallsForManyDosesShareATurn(t *testing.T) {
 		t.Errorf("%d calls and their posts took %d turns", c.calls[called.Link], c.turns[called.Link])
 	}
 }
+
+func TestABusyRelaysPeriodRunsFromTheFirstPostThatWaits(t *testing.T) {
+	c := newCrowd(t, 180)
+	c.run(5*time.Second, true)
+	clear(c.turns)
+	const gap, posts = 400 * time.Millisecond, 30
+	for range posts {
+		c.run(gap/4, true)
+		c.run(gap*3/4, false)
+	}
+	c.run(LongestTurn, false)
+	c.expectAllShown("a period after the last post")
+	if turns := c.turns[c.members[0].Link]; turns > 1+posts/4 { // four come within a period of the first
+		t.Errorf("%d posts took %d turns", posts, turns)
+	}
+}
