@@ -88,6 +88,9 @@ func (Care) Lapses(entity event.Entity, kind string) bool {
 	return record.TypeOf(entity) == record.PatientType && record.Observation(kind)
 }
 
+// Posted implements census.Care. Every ward needs the blood, so apps follow its posts only at a hub.
+func (Care) Posted(entity event.Entity) bool { return record.TypeOf(entity) == record.PatientType }
+
 // Abridger implements census.Care.
 func (Care) Abridger(entity event.Entity, recent int) event.Thinner {
 	const attachments = 1024 // at least so many in each answer, which is followed by more

@@ -69,11 +69,13 @@ func (p *Phone) TakeStamped() (answer *wire.Stamped) {
 }
 
 // AskNews sends a request, unless there is no server or the last of its sort has yet to be answered and taken.
-func (p *Phone) AskNews(m *wire.AskNews) {
-	if l := p.link; l != nil && l.term != 0 && !*l.asking.awaitsNews(m.Urgent) {
+func (p *Phone) AskNews(m *wire.AskNews) (sent bool) {
+	l := p.link
+	if sent = l != nil && l.term != 0 && !*l.asking.awaitsNews(m.Urgent); sent {
 		*l.asking.awaitsNews(m.Urgent) = true
 		p.send(m)
 	}
+	return sent
 }
 
 func (a *asking) awaitsNews(urgent bool) *bool {

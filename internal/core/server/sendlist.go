@@ -113,7 +113,7 @@ func (s *Server) hurryGathering() {
 
 func (s *Server) answerLists() {
 	for _, answer := range s.reads.lister.Answers(s.now.Mono) {
-		s.air.lanes.Add(answer.To, delivery.Listing, delivery.Message{Quick: answer.Same, Build: func() (wire.Message, error) { return answer.Build(), nil }})
+		s.air.lanes.Add(answer.To, delivery.Listing, s.listWithNews(answer))
 	}
 }
 

@@ -34,7 +34,7 @@ func (l *List) Judged() event.Spans {
 
 // Ready reports whether a chart is listed, with a tally that has all that care needs of what the server had heard.
 func (l *List) Ready(entity event.Entity) bool {
-	i, listed := l.indexOf(entity)
+	i, listed := l.IndexOf(entity)
 	if !listed || !l.Early() {
 		return listed
 	}

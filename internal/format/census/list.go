@@ -54,14 +54,15 @@ func CompareEntities(a, b event.Entity) int {
 
 // Find gives an entity's line, if its chart is in use.
 func (l *List) Find(entity event.Entity) (Line, bool) {
-	i, found := l.indexOf(entity)
+	i, found := l.IndexOf(entity)
 	if !found {
 		return Line{}, false
 	}
 	return l.Lines[i], true
 }
 
-func (l *List) indexOf(entity event.Entity) (int, bool) {
+// IndexOf gives the place of an entity's line, if its chart is in use.
+func (l *List) IndexOf(entity event.Entity) (int, bool) {
 	return slices.BinarySearchFunc(l.Lines, entity, func(line Line, entity event.Entity) int { return CompareEntities(line.Entity, entity) })
 }
 

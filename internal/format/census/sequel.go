@@ -120,7 +120,7 @@ func (s *Sequel) Take(edition Edition, held event.Spans, holes []event.Entry, re
 	gathering := s.lackingCare(holes)
 	for _, entity := range slices.SortedFunc(maps.Keys(s.written), CompareEntities) {
 		a := s.written[entity]
-		if i, listed := s.base.indexOf(entity); listed {
+		if i, listed := s.base.IndexOf(entity); listed {
 			list.Lines[i] = a.after(list.Lines[i])
 			continue
 		}
@@ -139,7 +139,7 @@ func (s *Sequel) Take(edition Edition, held event.Spans, holes []event.Entry, re
 	slices.SortFunc(list.Lines, func(a, b Line) int { return CompareEntities(a.Entity, b.Entity) })
 	list.Limits = &Limits{Judged: s.base.Header.Held.Union(held)}
 	for _, entity := range slices.SortedFunc(maps.Keys(gathering), CompareEntities) {
-		if i, listed := list.indexOf(entity); listed {
+		if i, listed := list.IndexOf(entity); listed {
 			list.Limits.Gathering = append(list.Limits.Gathering, uint32(i))
 		}
 	}

@@ -41,6 +41,8 @@ type Care interface {
 	DayBegan(zone string, at int64) int64
 	// Lapses reports whether Keep leaves out the old entries of a kind from an entity's chart, whatever they say.
 	Lapses(entity event.Entity, kind string) bool
+	// Posted reports whether a server passes on the posts of an entity's care to the wards that need its chart.
+	Posted(event.Entity) bool
 	// Abridger cuts a history that is too long for memory down to what Keep is likeliest to mark, or is nil.
 	Abridger(entity event.Entity, recent int) event.Thinner
 }

@@ -53,6 +53,7 @@ func (care) Use(e event.Entity, _ census.History) (census.Use, error) {
 }
 
 func (care) HasSpellings(event.Entity) bool               { return false }
+func (care) Posted(event.Entity) bool                     { return true }
 func (care) Lapses(event.Entity, string) bool             { return false }
 func (care) Abridger(event.Entity, int) event.Thinner     { return nil }
 func (care) Keep(event.Entity, []event.Entry, int) []bool { return nil }

@@ -21,6 +21,8 @@ type AskList struct {
 	// Offers says that Have is an earlier term's, and that the phone would lend it. Lent is that list, after a List that Borrows.
 	Offers bool
 	Lent   []byte
+	// News is nil unless the phone's syncs are late.
+	News *Following
 }
 
 // Lend puts a whole list in the request, unless it is too long for one message.
@@ -50,6 +52,8 @@ type List struct {
 	Term   event.Term // in which it was asked for
 	// Borrows has the phone ask again, and lend the list that it has offered. Such an answer says nothing else.
 	Borrows bool
+	// News saves a round trip. It is nil unless it was asked for, and is short. The phone asks for whatever it leaves out.
+	News *News
 }
 
 // SumOfSilences identifies a List's silences, which seldom change. It is zero if there are none.

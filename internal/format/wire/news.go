@@ -1,12 +1,8 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"lifeboat/internal/format/census"
-	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
-	"lifeboat/internal/model/pack"
 )
 
 // A Detail is how much a phone wants of its ward's entries.
@@ -19,6 +15,21 @@ const (
 	Everything
 )
 
+// FewPositions is the most of the whole site's positions that count as the news of a moment, and not as a backlog.
+const FewPositions = 4096
+
+// DetailFor is what a phone needs first of so many positions. It is told whether the phone has had its ward's posts, and
+// whether notes and vital signs are to wait.
+func DetailFor(positions int, posted, careFirst bool) Detail {
+	switch {
+	case positions <= FewPositions && !careFirst: // few entries code badly, so they are not sent twice
+		return Everything
+	case posted:
+		return OutlineOnly
+	}
+	return CareOnly
+}
+
 // AskNews asks for the entries at some positions that are on the charts in use of the phone's ward.
 type AskNews struct {
 	_      struct{} `cbor:",toarray"`
@@ -28,6 +39,14 @@ type AskNews struct {
 	Charts []event.Entity
 	// Urgent says that doses are in doubt until the answer comes. A phone has one request of each sort on its way at a time.
 	Urgent bool
+	// List is the phone's newest, by whose lines an outline names its charts.
+	List census.Edition
+}
+
+// Following asks, in an AskList, for news of the positions that the new list has gained. The fields are as in DetailFor.
+type Following struct {
+	_                 struct{} `cbor:",toarray"`
+	Posted, CareFirst bool
 }
 
 // News answers AskNews. It is not a copy, and claims nothing: the list of charts in use shows whatever it has left out.
@@ -37,8 +56,8 @@ type News struct {
 	Of      event.Spans // the first of the positions that were asked for; the phone asks again for the rest
 	Detail  Detail
 	Urgent  bool
-	Batches []Batch
-	Outline []byte // deflated; empty with Everything
+	Batches []Batch // with OutlineOnly and few positions, the care that no post shows
+	Outline []byte  // deflated; empty with Everything
 }
 
 func (*AskNews) kind() byte { return 238 }
@@ -47,49 +66,4 @@ func (*News) kind() byte    { return 239 }
 func init() {
 	register[AskNews]()
 	register[News]()
-}
-
-// An Outline says what each chart has at some positions, without the entries.
-type Outline struct {
-	_      struct{} `cbor:",toarray"`
-	Charts []ChartOutline
-	// Writes has the id of each phone's record of care at those positions, and none that is not at one of them.
-	// It is given only with OutlineOnly.
-	Writes stretch.Ranges
-}
-
-// A ChartOutline is one chart's part of an Outline.
-type ChartOutline struct {
-	_       struct{} `cbor:",toarray"`
-	Entity  event.Entity
-	Numbers event.Spans // of its entries, as in a census.Tally
-	Care    uint64      // the sum of the CareMarks of those that are care; zero with CareOnly, which brings them
-}
-
-// Tally is the entries that the outline speaks for.
-func (o ChartOutline) Tally() census.Tally { return census.Tally{Held: o.Numbers} }
-
-// CareMark is the same for a post and for its stamped copy, and differs for any other record.
-func CareMark(e *event.Event) uint64 {
-	marked := event.Event{ID: e.ID, Time: e.Time, Kind: e.Kind, Body: e.Body}
-	digest := event.Digest(marked.Append(nil))
-	return binary.BigEndian.Uint64(digest[:])
-}
-
-// PackOutline sets the message's outline.
-func (n *News) PackOutline(o Outline) { n.Outline = pack.Deflate(pack.Encode(o)) }
-
-// UnpackOutline gives it back.
-func (n *News) UnpackOutline() (o Outline, err error) {
-	if len(n.Outline) == 0 {
-		return o, nil
-	}
-	encoded, err := pack.Inflate(n.Outline, MaxChart)
-	if err == nil {
-		err = pack.Decode(encoded, &o)
-	}
-	if err == nil && !o.Writes.Valid() {
-		err = event.ErrMalformed
-	}
-	return o, err
 }

@@ -24,6 +24,7 @@ func (care) Routine(string) bool                      { return true }
 func (care) Attachment(string) bool                   { return false }
 func (care) Amends(*event.Event) bool                 { return false }
 func (care) Refers(string, []byte) []event.ID         { return nil }
+func (care) Posted(event.Entity) bool                 { return true }
 func (care) Lapses(event.Entity, string) bool         { return false }
 func (care) Abridger(event.Entity, int) event.Thinner { return nil }
 

@@ -75,7 +75,7 @@ func (a *App) askAfterDoubts() {
 
 func (a *App) listRequest() *wire.AskList {
 	have := a.newestList()
-	ask := &wire.AskList{Have: have.Header.Edition, Fresh: !a.listed.fresh()}
+	ask := &wire.AskList{Have: have.Header.Edition, Fresh: !a.listed.fresh(), News: a.following()}
 	ask.Offers = ask.Have.Term != a.host.Status().Term && len(have.Lines) >= worthLending
 	if a.listed.newest != nil {
 		ask.Silences = wire.SumOfSilences(a.listed.newest.silences)
@@ -120,6 +120,9 @@ func (a *App) takeList() {
 		a.lendList()
 	} else if heard := a.readList(answer); heard != nil {
 		a.hearList(heard)
+		if answer.News != nil {
+			a.takeNews(answer.News, heard.List)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package app
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
@@ -10,13 +12,10 @@ import (
 
 // A sync brings the whole site's entries. It is held back in a rebuild, and is long after one. So when a list of charts
 // names positions that no sync has brought, the app asks for only its ward's entries at those: first the care, which ends
-// the doubt of doses, and then the rest.
+// the doubt of doses, and then the rest. While syncs are late, the first answer comes with the list itself.
 
-// These count the whole site's positions.
+// These count the whole site's positions. Beyond them it is cheaper to ask for each chart, which leaves out old notes and vital signs.
 const (
-	// Up to fewPositions, every entry is asked for at once, unless earlier ones are waiting. Few entries code badly.
-	fewPositions = 4096
-	// Beyond mostForCare, and mostForRest, it is cheaper to ask for each chart, which leaves out old notes and vital signs.
 	mostForCare = 2 << 20
 	mostForRest = 256 << 10
 )
@@ -31,6 +30,8 @@ type wardNews struct {
 	// An outline of these positions has shown that some charts lack care.
 	outlined  event.Spans
 	differing []event.Entity
+
+	askedBy *census.List // that the last urgent request named
 
 	// aheadOfSyncs says that other wards' charts are behind only because the pages have yet to come.
 	aheadOfSyncs bool
@@ -53,6 +54,17 @@ func (n *wardNews) lacksCare(among event.Spans) bool {
 	return len(n.care.Union(n.outlined).Intersect(among)) > 0
 }
 
+// noteDiffering adds the charts that an outline of some positions has shown to lack care.
+func (n *wardNews) noteDiffering(charts []event.Entity, at event.Spans) {
+	if len(n.outlined) == 0 {
+		n.differing = nil
+	}
+	if len(charts) > 0 {
+		n.outlined = n.outlined.Union(at)
+		n.differing = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(n.differing, charts)), census.CompareEntities))
+	}
+}
+
 // unread takes out what syncs have brought, unless that is only scraps. The server codes one answer for all who ask alike.
 func unread(wanted, read event.Spans) event.Spans {
 	if left := wanted.Minus(read); len(left) <= len(wanted) {
@@ -66,7 +78,7 @@ func (a *App) followNews(engine phone.Status) {
 	var answers []*wire.News
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { answers = p.TakeNews() })
 	for _, answer := range answers {
-		a.takeNews(answer)
+		a.takeNews(answer, a.wardNews.askedBy)
 	}
 	n, read := &a.wardNews, a.files().Whole()
 	n.care, n.outlined, n.rest = unread(n.care, read), unread(n.outlined, read), unread(n.rest, read)
@@ -78,18 +90,27 @@ func (a *App) followNews(engine phone.Status) {
 		return
 	}
 	a.adoptIfCaughtUp()
-	requests := []*wire.AskNews{a.askForCare()}
-	if len(n.outlined) == 0 && !a.rebuilding(engine) {
-		requests = append(requests, &wire.AskNews{Of: n.rest, Detail: wire.Everything})
-	}
+	list, urgent, restIsDue := a.newestList(), a.askForCare(), len(n.outlined) == 0 && !a.rebuilding(engine)
+	urgent.List = list.Header.Edition
 	a.host.Do(func(p *phone.Phone, _ clock.Now) {
-		for _, request := range requests {
-			if len(request.Of) > 0 {
-				p.AskNews(request)
-			}
+		if len(urgent.Of) > 0 && p.AskNews(urgent) {
+			n.askedBy = list
+		}
+		if len(n.rest) > 0 && restIsDue {
+			p.AskNews(&wire.AskNews{Of: n.rest, Detail: wire.Everything})
 		}
 	})
 }
+
+// following is the news that the next list is to bring. It is nil if the next sync will do.
+func (a *App) following() *wire.Following {
+	if a.pace.current() {
+		return nil
+	}
+	return &wire.Following{Posted: a.hasPosts(), CareFirst: len(a.wardNews.rest) > 0}
+}
+
+func (a *App) hasPosts() bool { return len(a.files().Posted()) > 0 }
 
 // askForCare makes the next urgent request, which may be of no positions.
 func (a *App) askForCare() *wire.AskNews {
@@ -101,33 +122,27 @@ func (a *App) askForCare() *wire.AskNews {
 		}
 		return ask
 	}
-	ask := &wire.AskNews{Of: n.care, Detail: wire.OutlineOnly, Urgent: true}
+	ask := &wire.AskNews{Of: n.care, Urgent: true}
 	if a.pace.current() { // the next sync brings what the newest list names
 		list, _ := a.files().List()
 		ask.Of = n.care.Intersect(list.Header.Held)
 	}
-	switch {
-	case ask.Of.Len() <= fewPositions && len(n.rest) == 0:
-		ask.Detail = wire.Everything
-	case ask.Of.Len() <= fewPositions || len(a.files().Posted()) == 0:
-		ask.Detail = wire.CareOnly
+	if len(ask.Of) > 0 {
+		ask.Detail = wire.DetailFor(ask.Of.Len(), a.hasPosts(), len(n.rest) > 0 || a.newestList().Early())
 	}
 	return ask
 }
 
 // takeNews never asks again for what an answer spoke of. If that was malformed, its charts are found to be behind.
-func (a *App) takeNews(answer *wire.News) {
+func (a *App) takeNews(answer *wire.News, list *census.List) {
 	n, files := &a.wardNews, a.files()
-	outline, err := answer.UnpackOutline()
+	outline, err := answer.UnpackOutline(list)
 	whole := a.fileBatches(answer.Batches) && err == nil
 	n.care = n.care.Minus(answer.Of)
 	switch answer.Detail {
 	case wire.OutlineOnly:
-		if n.differing = nil; whole {
-			n.differing = files.Compare(outline)
-		}
-		if n.rest = n.rest.Union(answer.Of); len(n.differing) > 0 {
-			n.outlined = answer.Of
+		if n.rest = n.rest.Union(answer.Of); whole {
+			n.noteDiffering(files.Compare(outline), answer.Of)
 		}
 	case wire.CareOnly:
 		if whole {

@@ -75,7 +75,7 @@ const dosesInBacklog = 20
 
 // writeBacklog has amal record some doses and as many notes of P-1, among many notes of another ward's patient.
 func (w *darkWard) writeBacklog() (dose event.ID) {
-	for n := range fewPositions + 1 {
+	for n := range wire.FewPositions + 1 {
 		write := event.Write{Entities: []event.Entity{patient("Q-1")}, Kind: "note", Body: fmt.Appendf(nil, `{"text":"%d"}`, n)}
 		if n < 2*dosesInBacklog {
 			write.Entities[0] = patient("P-1")

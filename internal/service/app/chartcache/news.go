@@ -37,7 +37,7 @@ func (c *Cache) Compare(outline wire.Outline) (differing []event.Entity) {
 	for _, o := range outline.Charts {
 		switch {
 		case c.Card(o.Entity).Tally.Lacks(o.Tally()) == 0:
-		case c.markOfCare(o.Entity, outline.Writes) == o.Care:
+		case o.Care == 0, c.markOfCare(o.Entity, outline.Writes) == o.Care:
 			c.cover(o)
 		default:
 			differing = append(differing, o.Entity)
@@ -49,7 +49,7 @@ func (c *Cache) Compare(outline wire.Outline) (differing []event.Entity) {
 func (c *Cache) markOfCare(entity event.Entity, among stretch.Ranges) (sum uint64) {
 	stamps := c.stamps(entity)
 	for i := range stamps {
-		if e := &stamps[i]; e.Body != nil && among.Has(e.ID) && !(clinic.Care{}).Lapses(entity, e.Kind) {
+		if e := &stamps[i]; e.Body != nil && among.Has(wire.ShortID(e.ID)) && !(clinic.Care{}).Lapses(entity, e.Kind) {
 			sum += wire.CareMark(&e.Event)
 		}
 	}

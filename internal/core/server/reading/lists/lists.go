@@ -102,9 +102,10 @@ type asker struct {
 	term     event.Term
 	at       int64
 	have     census.Edition
-	ordinary census.Edition // as in wire.AskList
-	silences uint64         // as in wire.AskList
-	version  uint64         // of the history, which the list must have reached; zero if a recent one will do
+	ordinary census.Edition  // as in wire.AskList
+	silences uint64          // as in wire.AskList
+	news     *wire.Following // as in wire.AskList
+	version  uint64          // of the history, which the list must have reached; zero if a recent one will do
 }
 
 // New returns a Lister for the server with a secret key. Without care, it ignores every request.
@@ -125,7 +126,7 @@ func (l *Lister) Ask(now time.Duration, c *clients.Session, m *wire.AskList, pre
 	} else if m.Offers && l.borrows(now, c, m.Have) {
 		return &wire.List{Term: l.history.Term(), Borrows: true}
 	}
-	a := asker{session: c, term: l.history.Term(), have: m.Have, ordinary: m.Ordinary, silences: m.Silences, at: present}
+	a := asker{session: c, term: l.history.Term(), have: m.Have, ordinary: m.Ordinary, silences: m.Silences, news: m.News, at: present}
 	if m.Fresh {
 		a.version = l.version()
 	}
@@ -206,6 +207,9 @@ type Answer struct {
 	// Same is set if the phone has the newest, so that there is nothing to work out.
 	Same  bool
 	Build func() *wire.List // safe on any goroutine
+	// News is as the phone asked. Had is the positions that its lists have named, if the server has those lists.
+	News *wire.Following
+	Had  event.Spans
 }
 
 // Answers serves those who are waiting, if the newest list is recent and will do for them.
@@ -223,7 +227,9 @@ func (l *Lister) Answers(now time.Duration) (answers []Answer) {
 		if l.loanOf(a.have).coming(now) { // or it would be sent the whole list
 			return false
 		}
-		answers = append(answers, l.answer(a))
+		answer := l.answer(a)
+		answer.News, answer.Had = a.news, l.Edition(a.have).Header.Held.Union(l.Edition(a.ordinary).Header.Held)
+		answers = append(answers, answer)
 		return true
 	})
 	return answers

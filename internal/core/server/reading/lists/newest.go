@@ -1,6 +1,10 @@
 package lists
 
-import "lifeboat/internal/format/census"
+import (
+	"cmp"
+
+	"lifeboat/internal/format/census"
+)
 
 // Newest is the last list of the open term, if it has one. It may be some seconds old.
 func (l *Lister) Newest() (_ *census.List, ok bool) {
@@ -8,4 +12,9 @@ func (l *Lister) Newest() (_ *census.List, ok bool) {
 		return nil, false
 	}
 	return l.newest(), true
+}
+
+// Edition is a list that a phone has named. It is empty if the server no longer has that one.
+func (l *Lister) Edition(edition census.Edition) *census.List {
+	return cmp.Or(l.find(edition), &census.List{})
 }

@@ -35,7 +35,9 @@ const (
 type Source struct {
 	Term event.Term
 	List *census.List // the newest
-	Care census.Care
+	// Theirs is the list that the phone will read the answer by.
+	Theirs *census.List
+	Care   census.Care
 	// Reader returns a function, safe on any goroutine, that gives the known entries of a span within one page.
 	Reader func(event.Span) (read func() ([]event.Entry, error), quick bool)
 }
@@ -77,7 +79,7 @@ func (d *Desk) Answer(now time.Duration, from Source, ward string, ask *wire.Ask
 				return &out // by the first invariant; the damage is dealt with when a chart is read
 			}
 		}
-		fill(&out, parts, ask.Charts)
+		fill(&out, parts, ask.Charts, from.Theirs)
 		return &out
 	}
 }
@@ -104,16 +106,29 @@ func (d *Desk) compareAge(a, b key) int {
 	return cmp.Or(cmp.Compare(d.parts[a].asked, d.parts[b].asked), a.span.First().Compare(b.span.First()), cmp.Compare(a.ward, b.ward))
 }
 
+// Follow is Answer for a phone that is about to be sent the newest list, and had some others. It is nil if there is no
+// news, or the list would have to wait behind it.
+func (d *Desk) Follow(now time.Duration, from Source, ward string, had event.Spans, wish wire.Following) func() *wire.News {
+	gained, early := from.List.Header.Held.Minus(had), from.List.Early()
+	detail := wire.DetailFor(gained.Len(), wish.Posted, wish.CareFirst || early)
+	if len(had) == 0 || len(gained) == 0 || gained.Len() > wire.FewPositions && (detail != wire.OutlineOnly || !early) {
+		return nil
+	}
+	return d.Answer(now, from, ward, &wire.AskNews{Of: gained, Detail: detail})
+}
+
 // Tidy drops the parts that nobody has asked for lately.
 func (d *Desk) Tidy(now time.Duration) {
 	maps.DeleteFunc(d.parts, func(_ key, k *kept) bool { return now-k.asked > keepFor })
 }
 
 // fill gives an answer what it wants of some parts, and of only some charts if any are named.
-func fill(out *wire.News, parts []*part, charts []event.Entity) {
+func fill(out *wire.News, parts []*part, charts []event.Entity, list *census.List) {
 	for _, p := range parts {
 		switch {
-		case out.Detail == wire.OutlineOnly:
+		case out.Detail == wire.OutlineOnly && out.Of.Len() <= wire.FewPositions:
+			out.Batches = append(out.Batches, p.unposted()...)
+		case out.Detail == wire.OutlineOnly: // a backlog's were posted at the hubs
 		case out.Detail == wire.CareOnly && len(charts) > 0:
 			out.Batches = append(out.Batches, p.careOf(charts)...)
 		default:
@@ -131,7 +146,7 @@ func fill(out *wire.News, parts []*part, charts []event.Entity) {
 			outline.Charts[i].Care = 0
 		}
 	}
-	out.PackOutline(outline)
+	out.PackOutline(outline, list)
 }
 
 func joinOutlines(parts []*part) (joined wire.Outline) {

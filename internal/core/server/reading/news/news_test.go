@@ -52,6 +52,7 @@ func newSite(random *rand.Rand, positions int) *testSite {
 	s.Reader = func(span event.Span) (func() ([]event.Entry, error), bool) {
 		return func() ([]event.Entry, error) { s.reads++; return ledger.Between(s.entries, span), nil }, true
 	}
+	s.Theirs = s.List
 	return s
 }
 
@@ -63,7 +64,7 @@ func (s *testSite) fetch(t *testing.T, d *Desk, ask wire.AskNews) (canonical []b
 			t.Fatal(err)
 		}
 		answer := decoded.(*wire.News)
-		outline, err := answer.UnpackOutline()
+		outline, err := answer.UnpackOutline(s.Theirs)
 		if err != nil || len(answer.Of) == 0 {
 			t.Fatalf("an answer of %v: %v", answer.Of, err)
 		}
@@ -120,7 +121,7 @@ func TestAWardIsSentJustItsEntriesAndAnOutlineCountsNoOtherCare(t *testing.T) {
 			}
 		}
 		for _, e := range s.entries {
-			named := slices.ContainsFunc(outlines, func(o wire.Outline) bool { return o.Writes.Has(e.ID) })
+			named := slices.ContainsFunc(outlines, func(o wire.Outline) bool { return o.Writes.Has(wire.ShortID(e.ID)) })
 			isCare := e.Kind != "note" && slices.ContainsFunc(ours, func(other event.Entry) bool { return other.ID == e.ID })
 			if named && !of.Has(e.Position) || isCare && !named {
 				t.Fatalf("seed %d: the write at %v is named: %v", seed, e.Position, named)

@@ -18,9 +18,11 @@ const (
 
 // A part is one ward's entries in one stretch of a page: all of them, or only its care. Nothing changes it once it is made.
 type part struct {
-	coded   func() []wire.Batch
-	care    []byte // canonical entries; empty if the part has everything
-	outline wire.Outline
+	coded func() []wire.Batch
+	// unposted is the care that a phone with a server is not sent as posts. It is nil if the part has everything.
+	unposted func() []wire.Batch
+	care     []byte // canonical entries; empty if the part has everything
+	outline  wire.Outline
 }
 
 func newPart(entries []event.Entry, from Source, k key) *part {
@@ -63,6 +65,14 @@ func newPart(entries []event.Entry, from Source, k key) *part {
 	}
 	p.outline = wire.Outline{Charts: charts.outlines, Writes: writesBy(authors, entries)}
 	p.coded = sync.OnceValue(func() []wire.Batch { return batchOf(p.careEntries()) })
+	care := from.Care
+	posted := func(e event.Entry) bool {
+		return e.ID.Phone != 0 && !slices.ContainsFunc(e.Entities, func(entity event.Entity) bool {
+			_, ours := charts.index[entity]
+			return ours && !care.Posted(entity)
+		})
+	}
+	p.unposted = sync.OnceValue(func() []wire.Batch { return batchOf(slices.DeleteFunc(p.careEntries(), posted)) })
 	return &p
 }
 
@@ -70,7 +80,7 @@ func newPart(entries []event.Entry, from Source, k key) *part {
 func writesBy(authors map[event.PhoneID]bool, entries []event.Entry) (writes stretch.Ranges) {
 	for i := range entries {
 		if id := entries[i].ID; id.Phone != 0 && authors[id.Phone] {
-			writes.Add(id)
+			writes.Add(wire.ShortID(id))
 		}
 	}
 	return writes
