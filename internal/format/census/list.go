@@ -78,7 +78,7 @@ type Changes struct {
 	_      struct{} `cbor:",toarray"`
 	From   Edition  // zero if they start from an empty list
 	Header Header
-	Limits *Limits
+	Limits *LimitChanges // nil unless the new list is early
 	// Steps has a number for each line of the old list: dropped, or 1 more than how many entries it has gained in the
 	// new list's term. Nearly all of a routine change is here, at under a byte a line once deflated.
 	Steps []uint32
@@ -89,7 +89,7 @@ const dropped = 0
 
 // Since gives the changes from an earlier list, which may be empty.
 func (l *List) Since(old *List) Changes {
-	changes := Changes{From: old.Header.Edition, Header: l.Header, Limits: l.Limits, Steps: make([]uint32, len(old.Lines)), Lines: slices.Clone(l.Lines[:0])}
+	changes := Changes{From: old.Header.Edition, Header: l.Header, Limits: l.limitsSince(old), Steps: make([]uint32, len(old.Lines)), Lines: slices.Clone(l.Lines[:0])}
 	lines := l.Lines // both lists are in order
 	for i, was := range old.Lines {
 		for ; len(lines) > 0 && lines[0].Entity != was.Entity && CompareEntities(lines[0].Entity, was.Entity) < 0; lines = lines[1:] {
@@ -109,14 +109,14 @@ func (l *List) Since(old *List) Changes {
 
 // Apply gives the list that some changes lead to, if the server with that key signed it.
 func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
-	old := l.Lines
 	if changes.From == (Edition{}) {
-		old = nil
+		l = &List{}
 	}
+	old := l.Lines
 	if len(changes.Steps) != len(old) {
 		return nil, ErrMismatch
 	}
-	next := &List{Header: changes.Header, Limits: changes.Limits, Lines: make([]Line, 0, len(old)+len(changes.Lines))}
+	next := &List{Header: changes.Header, Lines: make([]Line, 0, len(old)+len(changes.Lines))}
 	added := slices.SortedFunc(slices.Values(changes.Lines), func(a, b Line) int { return CompareEntities(a.Entity, b.Entity) })
 	for i, step := range changes.Steps {
 		for len(added) > 0 && CompareEntities(added[0].Entity, old[i].Entity) < 0 {
@@ -127,6 +127,7 @@ func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
 		}
 	}
 	next.Lines = append(next.Lines, added...)
+	next.Limits = changes.Limits.apply(l, next)
 	if !server.Signed(forList, next.digest(), next.Header.Signature) {
 		return nil, ErrMismatch
 	}
