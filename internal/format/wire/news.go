@@ -43,10 +43,12 @@ type AskNews struct {
 	List census.Edition
 }
 
-// Following asks, in an AskList, for news of the positions that the new list has gained. The fields are as in DetailFor.
+// Following asks, in an AskList, for news of the positions that the new list has gained.
 type Following struct {
 	_                 struct{} `cbor:",toarray"`
-	Posted, CareFirst bool
+	Posted, CareFirst bool     // as in DetailFor
+	// Also is the positions that earlier lists named, and that the phone has yet to ask for.
+	Also event.Spans
 }
 
 // News answers AskNews. It is not a copy, and claims nothing: the list of charts in use shows whatever it has left out.

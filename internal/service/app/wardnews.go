@@ -107,7 +107,11 @@ func (a *App) following() *wire.Following {
 	if a.pace.current() {
 		return nil
 	}
-	return &wire.Following{Posted: a.hasPosts(), CareFirst: len(a.wardNews.rest) > 0}
+	wish := &wire.Following{Posted: a.hasPosts(), CareFirst: len(a.wardNews.rest) > 0}
+	if a.listed.adopted.IsZero() { // until then, it asks for no news in any other way
+		wish.Also = a.wardNews.care
+	}
+	return wish
 }
 
 func (a *App) hasPosts() bool { return len(a.files().Posted()) > 0 }
@@ -138,17 +142,18 @@ func (a *App) takeNews(answer *wire.News, list *census.List) {
 	n, files := &a.wardNews, a.files()
 	outline, err := answer.UnpackOutline(list)
 	whole := a.fileBatches(answer.Batches) && err == nil
-	n.care = n.care.Minus(answer.Of)
+	wanted := n.care.Intersect(answer.Of) // news that comes with a list may speak of more
+	n.care = n.care.Minus(wanted)
 	switch answer.Detail {
 	case wire.OutlineOnly:
-		if n.rest = n.rest.Union(answer.Of); whole {
+		if n.rest = n.rest.Union(wanted); whole {
 			n.noteDiffering(files.Compare(outline), answer.Of)
 		}
 	case wire.CareOnly:
 		if whole {
 			files.NoteCareCame(outline)
 		}
-		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Union(answer.Of)
+		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Union(wanted)
 	default:
 		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Minus(answer.Of)
 	}

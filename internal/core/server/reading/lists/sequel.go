@@ -59,12 +59,13 @@ func (l *Lister) canFollow(list *census.List) bool {
 }
 
 // heldSince is the positions that a sequel to a list offers news of. Most phones' lists are a little older than that one,
-// so they include its last pages.
+// so they include its last few stretches. The scraps that phones hold of earlier ones would lengthen every list by thousands of bytes.
 func (l *Lister) heldSince(base *census.List, known event.Spans) event.Spans {
-	const lastPages = 2
+	const lastPages, mostStretches = 2, 4
 	pages := base.Header.Held.Pages()
-	recent := event.SpansOf(pages[max(0, len(pages)-lastPages):]...)
-	return l.history.Ledger.Held(known.Minus(base.Header.Held.Minus(recent)))
+	recent := event.SpansOf(pages[max(0, len(pages)-lastPages):]...).Intersect(base.Header.Held)
+	overlap := l.history.Ledger.Held(known.Intersect(recent))
+	return l.history.Ledger.Held(known.Minus(base.Header.Held)).Union(overlap[max(0, len(overlap)-mostStretches):])
 }
 
 func (l *Lister) takeSequel(b Basis, round census.Round, source charts.Source) func() Taken {

@@ -109,7 +109,7 @@ func (d *Desk) compareAge(a, b key) int {
 // Follow is Answer for a phone that is about to be sent the newest list, and had some others. It is nil if there is no
 // news, or the list would have to wait behind it.
 func (d *Desk) Follow(now time.Duration, from Source, ward string, had event.Spans, wish wire.Following) func() *wire.News {
-	gained, early := from.List.Header.Held.Minus(had), from.List.Early()
+	gained, early := from.List.Header.Held.Minus(had.Minus(wish.Also)), from.List.Early()
 	detail := wire.DetailFor(gained.Len(), wish.Posted, wish.CareFirst || early)
 	if len(had) == 0 || len(gained) == 0 || gained.Len() > wire.FewPositions && (detail != wire.OutlineOnly || !early) {
 		return nil

@@ -16,6 +16,9 @@ const (
 	partBytes   = 4 << 20
 )
 
+// A write that waited more than longestWait seconds for its stamp most likely went through a hub, which posts all care.
+const longestWait = 20
+
 // A part is one ward's entries in one stretch of a page: all of them, or only its care. Nothing changes it once it is made.
 type part struct {
 	coded func() []wire.Batch
@@ -67,10 +70,11 @@ func newPart(entries []event.Entry, from Source, k key) *part {
 	p.coded = sync.OnceValue(func() []wire.Batch { return batchOf(p.careEntries()) })
 	care := from.Care
 	posted := func(e event.Entry) bool {
-		return e.ID.Phone != 0 && !slices.ContainsFunc(e.Entities, func(entity event.Entity) bool {
+		unposted := func(entity event.Entity) bool {
 			_, ours := charts.index[entity]
 			return ours && !care.Posted(entity)
-		})
+		}
+		return e.ID.Phone != 0 && (e.Stamped-e.Time/1000 > longestWait || !slices.ContainsFunc(e.Entities, unposted))
 	}
 	p.unposted = sync.OnceValue(func() []wire.Batch { return batchOf(slices.DeleteFunc(p.careEntries(), posted)) })
 	return &p
