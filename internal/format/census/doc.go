@@ -23,7 +23,8 @@
 //
 // The limits are null, or in an early list `[positions judged, indexes of the lines that are still being gathered]`.
 //
-// Changes are `[edition, header, limits, steps, lines]`. Each old line has a step: 0 to drop it, or 1 more than the entries that it
-// has gained in the header's term. `lines` are then added. The limits name only the lines that have begun or ceased to be gathered.
+// Changes are `[edition, header, limits, steps, earlier, lines]`. Each old line has a step: 0 to drop it, or 1 more than the entries
+// that it has gained in the header's term. If the edition is of another term, `earlier` has what each has gained in that.
+// `lines` are then added. The limits name only the lines that have begun or ceased to be gathered.
 // The phone checks the signature on the result. A server that no longer has the phone's edition sends changes from an empty list.
 package census

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"iter"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -40,6 +41,20 @@ func (l *List) Ready(entity event.Entity) bool {
 	}
 	_, gathering := slices.BinarySearch(l.Limits.Gathering, uint32(i))
 	return !gathering
+}
+
+// Gathering yields the lines that are not Ready.
+func (l *List) Gathering() iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		if !l.Early() {
+			return
+		}
+		for _, i := range l.Limits.Gathering {
+			if int64(i) < int64(len(l.Lines)) && !yield(l.Lines[i]) {
+				return
+			}
+		}
+	}
 }
 
 // UnmarshalCBOR also reads a list that a phone stored under release 0.8.0 or earlier, which has no limits.

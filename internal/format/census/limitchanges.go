@@ -41,13 +41,7 @@ func (c *LimitChanges) apply(old, next *List) *Limits {
 
 // gatheredIn gives the indexes of this list's lines whose charts were being gathered in another.
 func (l *List) gatheredIn(old *List) (indexes []uint32) {
-	if !old.Early() {
-		return nil
-	}
-	for i, line := range old.Lines {
-		if _, gathering := slices.BinarySearch(old.Limits.Gathering, uint32(i)); !gathering {
-			continue
-		}
+	for line := range old.Gathering() {
 		if here, listed := l.IndexOf(line.Entity); listed {
 			indexes = append(indexes, uint32(here))
 		}

@@ -82,7 +82,9 @@ type Changes struct {
 	// Steps has a number for each line of the old list: dropped, or 1 more than how many entries it has gained in the
 	// new list's term. Nearly all of a routine change is here, at under a byte a line once deflated.
 	Steps []uint32
-	Lines []Line // those that are new, or were dropped because they changed in some other way
+	// Earlier has, for each line of an earlier term's list, how many entries it has gained in that term. Otherwise it is empty.
+	Earlier []uint32
+	Lines   []Line // those that are new, or were dropped because they changed in some other way
 }
 
 const dropped = 0
@@ -90,6 +92,10 @@ const dropped = 0
 // Since gives the changes from an earlier list, which may be empty.
 func (l *List) Since(old *List) Changes {
 	changes := Changes{From: old.Header.Edition, Header: l.Header, Limits: l.limitsSince(old), Steps: make([]uint32, len(old.Lines)), Lines: slices.Clone(l.Lines[:0])}
+	oldTerm, term := old.Header.Edition.Term, l.Header.Edition.Term
+	if oldTerm != term {
+		changes.Earlier = make([]uint32, len(old.Lines))
+	}
 	lines := l.Lines // both lists are in order
 	for i, was := range old.Lines {
 		for ; len(lines) > 0 && lines[0].Entity != was.Entity && CompareEntities(lines[0].Entity, was.Entity) < 0; lines = lines[1:] {
@@ -98,9 +104,12 @@ func (l *List) Since(old *List) Changes {
 		if len(lines) == 0 || lines[0].Entity != was.Entity {
 			continue
 		}
-		gained := lines[0].Tally.Held.Len() - was.Tally.Held.Len()
-		if gained >= 0 && was.grown(l.Header.Edition.Term, uint32(gained)).equal(lines[0]) {
-			changes.Steps[i], lines = uint32(gained)+1, lines[1:]
+		if oldTerm != term {
+			changes.Earlier[i] = lines[0].gainedIn(oldTerm, was)
+			was = was.grown(oldTerm, changes.Earlier[i])
+		}
+		if gained := lines[0].gainedIn(term, was); was.grown(term, gained).equal(lines[0]) {
+			changes.Steps[i], lines = gained+1, lines[1:]
 		}
 	}
 	changes.Lines = append(changes.Lines, lines...)
@@ -113,7 +122,7 @@ func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
 		l = &List{}
 	}
 	old := l.Lines
-	if len(changes.Steps) != len(old) {
+	if len(changes.Steps) != len(old) || len(changes.Earlier) > len(old) {
 		return nil, ErrMismatch
 	}
 	next := &List{Header: changes.Header, Lines: make([]Line, 0, len(old)+len(changes.Lines))}
@@ -122,9 +131,14 @@ func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
 		for len(added) > 0 && CompareEntities(added[0].Entity, old[i].Entity) < 0 {
 			next.Lines, added = append(next.Lines, added[0]), added[1:]
 		}
-		if step != dropped {
-			next.Lines = append(next.Lines, old[i].grown(next.Header.Edition.Term, step-1))
+		if step == dropped {
+			continue
 		}
+		line := old[i]
+		if i < len(changes.Earlier) {
+			line = line.grown(changes.From.Term, changes.Earlier[i])
+		}
+		next.Lines = append(next.Lines, line.grown(next.Header.Edition.Term, step-1))
 	}
 	next.Lines = append(next.Lines, added...)
 	next.Limits = changes.Limits.apply(l, next)
@@ -132,6 +146,11 @@ func (l *List) Apply(changes Changes, server trust.Key) (*List, error) {
 		return nil, ErrMismatch
 	}
 	return next, nil
+}
+
+// gainedIn is how many more entries of a term the line has than it had.
+func (line Line) gainedIn(term event.Term, was Line) uint32 {
+	return uint32(max(0, line.Tally.Held.OfTerm(term).Len()-was.Tally.Held.OfTerm(term).Len()))
 }
 
 // grown is the line with so many more entries at the end of its chain for a term.

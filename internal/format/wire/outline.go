@@ -13,25 +13,31 @@ import (
 
 // An Outline says what each chart has at some positions, without the entries.
 type Outline struct {
-	Charts []ChartOutline
-	// Writes has the ShortID of each phone's record of care at those positions. It is given only with OutlineOnly.
-	// It tells a phone which of its records to add up. Only a chart's sum shows that it has the right ones.
+	Groups []OutlineGroup
+	// Writes has the ShortID of each record of care at those positions. It is given only with OutlineOnly.
+	// It tells a phone which of its records to add up. Only a group's sum shows that it has the right ones.
 	Writes stretch.Ranges
+}
+
+// An OutlineGroup is some charts that are checked together, since a sum takes more bytes than all else of a chart.
+type OutlineGroup struct {
+	Charts []ChartOutline
+	// Care is the sum of the CareMarks of their care. It is zero if they have none, and with CareOnly, which brings it.
+	Care uint64
 }
 
 // A ChartOutline is one chart's part of an Outline.
 type ChartOutline struct {
 	Entity  event.Entity
 	Numbers event.Spans // of its entries, as in a census.Tally
-	Care    uint64      // the sum of the CareMarks of those that are care; zero with CareOnly, which brings them
 }
 
 // Tally is the entries that the outline speaks for.
 func (o ChartOutline) Tally() census.Tally { return census.Tally{Held: o.Numbers} }
 
-// CareMark is the same for a post and for its stamped copy, and differs for any other record.
-func CareMark(e *event.Event) uint64 {
-	marked := event.Event{ID: e.ID, Time: e.Time, Kind: e.Kind, Body: e.Body}
+// CareMark is the same for a post and for its stamped copy on one chart, and differs for any other record or chart.
+func CareMark(e *event.Event, chart event.Entity) uint64 {
+	marked := event.Event{ID: e.ID, Time: e.Time, Entities: []event.Entity{chart}, Kind: e.Kind, Body: e.Body}
 	digest := event.Digest(marked.Append(nil))
 	return binary.BigEndian.Uint64(digest[:])
 }
@@ -48,10 +54,13 @@ type packedOutline struct {
 	_    struct{} `cbor:",toarray"`
 	List census.Edition
 
-	// These have an item for each chart, in the list's order.
-	Lines []uint32 // how far its line is from the one before
-	Last  []uint32 // its numbers are so many of its line's last, or are the next of Others if this is zero
+	// These have an item for each group.
+	Sizes []uint32
 	Care  []uint64
+
+	// These have an item for each chart.
+	Lines []int32  // how far its line is from the one before
+	Last  []uint32 // its numbers are so many of its line's last, or are the next of Others if this is zero
 
 	Others []event.Spans
 
@@ -61,24 +70,23 @@ type packedOutline struct {
 	More    []uint32 // how many follow the first
 }
 
-// PackOutline sets the message's outline, for a phone that has some list. It leaves out the charts that are not on that.
+// PackOutline sets the message's outline, for a phone that has some list. Each of its charts must be on that.
 func (n *News) PackOutline(o Outline, list *census.List) {
 	packed := packedOutline{List: list.Header.Edition}
-	inOrder := func(a, b ChartOutline) int { return census.CompareEntities(a.Entity, b.Entity) }
 	previous := 0
-	for _, chart := range slices.SortedFunc(slices.Values(o.Charts), inOrder) {
-		line, listed := list.IndexOf(chart.Entity)
-		if !listed {
-			continue
+	for _, group := range o.Groups {
+		packed.Sizes = append(packed.Sizes, uint32(len(group.Charts)))
+		packed.Care = append(packed.Care, group.Care)
+		for _, chart := range group.Charts {
+			line, _ := list.IndexOf(chart.Entity)
+			last := chart.Numbers.Len()
+			if last == 0 || !slices.Equal(chart.Numbers, lastOf(list.Lines[line].Tally.Held, last)) {
+				last, packed.Others = 0, append(packed.Others, chart.Numbers)
+			}
+			packed.Lines = append(packed.Lines, int32(line-previous))
+			packed.Last = append(packed.Last, uint32(last))
+			previous = line
 		}
-		last := chart.Numbers.Len()
-		if last == 0 || !slices.Equal(chart.Numbers, lastOf(list.Lines[line].Tally.Held, last)) {
-			last, packed.Others = 0, append(packed.Others, chart.Numbers)
-		}
-		packed.Lines = append(packed.Lines, uint32(line-previous))
-		packed.Last = append(packed.Last, uint32(last))
-		packed.Care = append(packed.Care, chart.Care)
-		previous = line
 	}
 	var author event.PhoneID
 	for _, r := range o.Writes {
@@ -104,20 +112,21 @@ func (n *News) UnpackOutline(list *census.List) (o Outline, err error) {
 		return o, err
 	}
 	charts, chartsErr := packed.charts(list)
+	groups, groupsErr := packed.groups(charts)
 	writes, writesErr := packed.writes()
-	if err := cmp.Or(chartsErr, writesErr); err != nil {
+	if err := cmp.Or(chartsErr, groupsErr, writesErr); err != nil {
 		return o, err
 	}
-	return Outline{Charts: charts, Writes: writes}, nil
+	return Outline{Groups: groups, Writes: writes}, nil
 }
 
 func (p packedOutline) charts(list *census.List) (charts []ChartOutline, _ error) {
-	if p.List != list.Header.Edition || len(p.Last) != len(p.Lines) || len(p.Care) != len(p.Lines) {
+	if p.List != list.Header.Edition || len(p.Last) != len(p.Lines) {
 		return nil, event.ErrMalformed
 	}
-	var index uint64
+	var index int64
 	for i, gap := range p.Lines {
-		if index += uint64(gap); index >= uint64(len(list.Lines)) || p.Last[i] == 0 && len(p.Others) == 0 {
+		if index += int64(gap); index < 0 || index >= int64(len(list.Lines)) || p.Last[i] == 0 && len(p.Others) == 0 {
 			return nil, event.ErrMalformed
 		}
 		line := list.Lines[index]
@@ -125,9 +134,19 @@ func (p packedOutline) charts(list *census.List) (charts []ChartOutline, _ error
 		if p.Last[i] == 0 {
 			numbers, p.Others = p.Others[0], p.Others[1:]
 		}
-		charts = append(charts, ChartOutline{Entity: line.Entity, Numbers: numbers, Care: p.Care[i]})
+		charts = append(charts, ChartOutline{Entity: line.Entity, Numbers: numbers})
 	}
 	return charts, nil
+}
+
+func (p packedOutline) groups(charts []ChartOutline) (groups []OutlineGroup, _ error) {
+	for i, size := range p.Sizes {
+		if i >= len(p.Care) || int64(size) > int64(len(charts)) {
+			return nil, event.ErrMalformed
+		}
+		groups, charts = append(groups, OutlineGroup{Charts: charts[:size], Care: p.Care[i]}), charts[size:]
+	}
+	return groups, nil
 }
 
 func (p packedOutline) writes() (writes stretch.Ranges, _ error) {

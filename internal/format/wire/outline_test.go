@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"testing"
 
 	"lifeboat/internal/format/census"
@@ -12,10 +11,15 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+const chartsOutlined = 300
+
 // drawOutline gives a long list, and an outline of every tenth chart's last entries by 100 authors.
 func drawOutline(random *rand.Rand) (list *census.List, o wire.Outline) {
 	list = &census.List{Header: census.Header{Edition: census.Edition{Term: 2, Number: 7}}}
-	for i := range 3000 {
+	for range 10 {
+		o.Groups = append(o.Groups, wire.OutlineGroup{Care: random.Uint64()})
+	}
+	for i := range 10 * chartsOutlined {
 		before, since := 2+random.Uint32N(900), 1+random.Uint32N(20)
 		line := census.Line{Entity: event.Entity{Type: "patient", Key: fmt.Sprintf("%04d-%d", i, random.Uint32())}}
 		line.Tally.Held = event.Spans{{Term: 1, From: 1, To: before}, {Term: 2, From: 1, To: since}}
@@ -29,7 +33,8 @@ func drawOutline(random *rand.Rand) (list *census.List, o wire.Outline) {
 		case 1:
 			numbers = event.Spans{{Term: 1, From: 1, To: before - 1}}
 		}
-		o.Charts = append(o.Charts, wire.ChartOutline{Entity: line.Entity, Numbers: numbers, Care: random.Uint64()})
+		group := &o.Groups[random.IntN(len(o.Groups))]
+		group.Charts = append(group.Charts, wire.ChartOutline{Entity: line.Entity, Numbers: numbers})
 	}
 	for range 100 {
 		id := event.ID{Phone: event.PhoneID(random.Uint32()), Boot: random.Uint64N(1 << event.BootBits), Counter: random.Uint32N(500)}
@@ -44,15 +49,12 @@ func drawOutline(random *rand.Rand) (list *census.List, o wire.Outline) {
 func TestAnOutlineComesBackWholeAndRepeatsNothingOfTheList(t *testing.T) {
 	for seed := range uint64(10) {
 		list, want := drawOutline(rand.New(rand.NewPCG(seed, 0)))
-		sent := want
-		sent.Charts = append(slices.Clone(want.Charts), wire.ChartOutline{Entity: event.Entity{Type: "patient", Key: "unlisted"}})
-		slices.Reverse(sent.Charts)
 		var news wire.News
-		news.PackOutline(sent, list)
+		news.PackOutline(want, list)
 		if got, err := news.UnpackOutline(list); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: it comes back otherwise: %v", seed, err)
 		}
-		if most := 11*len(want.Charts) + 8*len(want.Writes); len(news.Outline) > most {
+		if most := 5*chartsOutlined + 8*len(want.Writes); len(news.Outline) > most {
 			t.Errorf("seed %d: it takes %d bytes, want at most %d", seed, len(news.Outline), most)
 		}
 	}
@@ -67,7 +69,7 @@ func TestAnOutlineIsReadOnlyByTheListThatItWasMadeFor(t *testing.T) {
 	shorter.Lines = list.Lines[:100]
 	for _, other := range []*census.List{&later, &shorter} {
 		if got, err := news.UnpackOutline(other); err == nil {
-			t.Errorf("another list gives %d charts", len(got.Charts))
+			t.Errorf("another list gives %d groups", len(got.Groups))
 		}
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
-	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/app/chartcache"
@@ -66,11 +66,19 @@ func (a *App) askAfterDoubts() {
 	if l.early == nil || l.newest == nil || since(l.first) < soonest {
 		return
 	}
-	a.listedHere()
-	gathering := func(patient event.Entity) bool { return !l.newest.Ready(patient) }
-	if len(l.newest.silences) > 0 || slices.ContainsFunc(a.behind.ourPatients, gathering) {
+	if len(l.newest.silences) > 0 || a.awaitsPatient(l.newest.List) {
 		a.askForList(max(soonest, since(l.first)/2))
 	}
+}
+
+// awaitsPatient reports whether a list says that the chart of one of the ward's patients is still being gathered.
+func (a *App) awaitsPatient(list *census.List) bool {
+	for line := range list.Gathering() {
+		if record.TypeOf(line.Entity) == record.PatientType && line.NeededBy(a.board.Ward) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *App) listRequest() *wire.AskList {

@@ -26,39 +26,49 @@ func (c *Cache) FileNews(entries []event.Entry, now int64, ours func(event.Entit
 
 // NoteCareCame follows the filing of all the care that an outline speaks for.
 func (c *Cache) NoteCareCame(outline wire.Outline) {
-	for _, o := range outline.Charts {
-		c.cover(o)
+	for _, group := range outline.Groups {
+		c.cover(group)
 	}
 }
 
-// Compare notes each chart that has just the care that an outline speaks for, whether that is stamped here or not.
-// It gives the others.
+// Compare notes each group of charts that has just the care that an outline speaks for, whether that is stamped here or not.
+// It gives the other groups' charts, but for those that have every entry.
 func (c *Cache) Compare(outline wire.Outline) (differing []event.Entity) {
-	for _, o := range outline.Charts {
+	for _, group := range outline.Groups {
+		var lacking []event.Entity
+		for _, o := range group.Charts {
+			if c.Card(o.Entity).Tally.Lacks(o.Tally()) > 0 {
+				lacking = append(lacking, o.Entity)
+			}
+		}
 		switch {
-		case c.Card(o.Entity).Tally.Lacks(o.Tally()) == 0:
-		case o.Care == 0, c.markOfCare(o.Entity, outline.Writes) == o.Care:
-			c.cover(o)
+		case len(lacking) == 0:
+		case group.Care == 0 || c.sumOfCare(group, outline.Writes) == group.Care:
+			c.cover(group)
 		default:
-			differing = append(differing, o.Entity)
+			differing = append(differing, lacking...)
 		}
 	}
 	return differing
 }
 
-func (c *Cache) markOfCare(entity event.Entity, among stretch.Ranges) (sum uint64) {
-	stamps := c.stamps(entity)
-	for i := range stamps {
-		if e := &stamps[i]; e.Body != nil && among.Has(wire.ShortID(e.ID)) && !(clinic.Care{}).Lapses(entity, e.Kind) {
-			sum += wire.CareMark(&e.Event)
+func (c *Cache) sumOfCare(group wire.OutlineGroup, among stretch.Ranges) (sum uint64) {
+	for _, o := range group.Charts {
+		stamps := c.stamps(o.Entity)
+		for i := range stamps {
+			if e := &stamps[i]; e.Body != nil && among.Has(wire.ShortID(e.ID)) && !(clinic.Care{}).Lapses(o.Entity, e.Kind) {
+				sum += wire.CareMark(&e.Event, o.Entity)
+			}
 		}
 	}
 	return sum
 }
 
-func (c *Cache) cover(o wire.ChartOutline) {
-	if card := c.cards[o.Entity]; card != nil && card.Depth != Unfollowed {
-		card.covered = card.covered.With(o.Tally())
+func (c *Cache) cover(group wire.OutlineGroup) {
+	for _, o := range group.Charts {
+		if card := c.cards[o.Entity]; card != nil && card.Depth != Unfollowed {
+			card.covered = card.covered.With(o.Tally())
+		}
 	}
 }
 

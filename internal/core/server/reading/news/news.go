@@ -79,7 +79,7 @@ func (d *Desk) Answer(now time.Duration, from Source, ward string, ask *wire.Ask
 				return &out // by the first invariant; the damage is dealt with when a chart is read
 			}
 		}
-		fill(&out, parts, ask.Charts, from.Theirs)
+		fill(&out, parts, ask.Charts, from)
 		return &out
 	}
 }
@@ -123,42 +123,19 @@ func (d *Desk) Tidy(now time.Duration) {
 }
 
 // fill gives an answer what it wants of some parts, and of only some charts if any are named.
-func fill(out *wire.News, parts []*part, charts []event.Entity, list *census.List) {
+func fill(out *wire.News, parts []*part, charts []event.Entity, from Source) {
 	for _, p := range parts {
 		switch {
-		case out.Detail == wire.OutlineOnly && out.Of.Len() <= wire.FewPositions:
+		case out.Detail == wire.OutlineOnly && (from.List.Early() || out.Of.Len() <= wire.FewPositions):
 			out.Batches = append(out.Batches, p.unposted()...)
-		case out.Detail == wire.OutlineOnly: // a backlog's were posted at the hubs
+		case out.Detail == wire.OutlineOnly: // the phone has been away, and will need the ward's care too
 		case out.Detail == wire.CareOnly && len(charts) > 0:
 			out.Batches = append(out.Batches, p.careOf(charts)...)
 		default:
 			out.Batches = append(out.Batches, p.coded()...)
 		}
 	}
-	if out.Detail == wire.Everything {
-		return
+	if out.Detail != wire.Everything {
+		out.PackOutline(outlineOf(parts, out.Detail, charts, from.Theirs), from.Theirs)
 	}
-	outline := joinOutlines(parts)
-	if out.Detail == wire.CareOnly {
-		outline.Writes = nil
-		outline.Charts = slices.DeleteFunc(outline.Charts, func(o wire.ChartOutline) bool { return len(charts) > 0 && !slices.Contains(charts, o.Entity) })
-		for i := range outline.Charts {
-			outline.Charts[i].Care = 0
-		}
-	}
-	out.PackOutline(outline, list)
-}
-
-func joinOutlines(parts []*part) (joined wire.Outline) {
-	var charts outliner
-	for _, p := range parts {
-		joined.Writes = joined.Writes.Union(p.outline.Writes)
-		for _, o := range p.outline.Charts {
-			sum := charts.of(o.Entity)
-			sum.Numbers = sum.Numbers.Union(o.Numbers)
-			sum.Care += o.Care
-		}
-	}
-	joined.Charts = charts.outlines
-	return joined
 }

@@ -97,7 +97,7 @@ func TestAWardIsSentJustItsEntriesAndAnOutlineCountsNoOtherCare(t *testing.T) {
 			if ours, all = append(ours, e), e.Append(all); e.Kind == "note" {
 				continue
 			}
-			if care, marks = e.Append(care), marks+wire.CareMark(&e.Event); e.Entities[0] == patient(1) {
+			if care, marks = e.Append(care), marks+wire.CareMark(&e.Event, e.Entities[0]); e.Entities[0] == patient(1) {
 				careOfOne = e.Append(careOfOne)
 			}
 		}
@@ -116,8 +116,11 @@ func TestAWardIsSentJustItsEntriesAndAnOutlineCountsNoOtherCare(t *testing.T) {
 		_, outlines := s.fetch(t, d, wire.AskNews{Of: of})
 		counted := 0
 		for _, outline := range outlines {
-			for _, o := range outline.Charts {
-				marks, counted = marks-o.Care, counted+o.Numbers.Len()
+			for _, group := range outline.Groups {
+				marks -= group.Care
+				for _, o := range group.Charts {
+					counted += o.Numbers.Len()
+				}
 			}
 		}
 		for _, e := range s.entries {
@@ -149,5 +152,19 @@ func TestAPartIsReadOnceForAWardAndThenForgotten(t *testing.T) {
 	}
 	if len(d.parts) > partsKept {
 		t.Errorf("%d parts are kept", len(d.parts))
+	}
+}
+
+func TestChartsWithLittleCareShareASum(t *testing.T) {
+	charts := outliner{}
+	for n, records := range []int{0, 1, 2, 0, 3, 40, 1} {
+		*charts.of(patient(n)) = chartSum{records: records, sum: uint64(records)}
+	}
+	var got []string
+	for _, group := range charts.groups() {
+		got = append(got, fmt.Sprint(len(group.Charts), " with ", group.Care))
+	}
+	if want := []string{"2 with 0", "3 with 6", "1 with 40", "1 with 1"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -25,12 +25,13 @@ type part struct {
 	// unposted is the care that a phone with a server is not sent as posts. It is nil if the part has everything.
 	unposted func() []wire.Batch
 	care     []byte // canonical entries; empty if the part has everything
-	outline  wire.Outline
+	charts   outliner
+	writes   stretch.Ranges // as in wire.Outline
 }
 
 func newPart(entries []event.Entry, from Source, k key) *part {
 	var p part
-	var charts outliner
+	charts := outliner{}
 	var all []event.Entry
 	authors := map[event.PhoneID]bool{}
 	bytes := 0
@@ -46,10 +47,11 @@ func newPart(entries []event.Entry, from Source, k key) *part {
 			}
 			ours = true
 			o := charts.of(entity)
-			o.Numbers = o.Numbers.Extend(census.Number(e, entity).Span())
+			o.numbers = o.numbers.Extend(census.Number(e, entity).Span())
 			if !k.everything && !from.Care.Lapses(entity, e.Kind) {
 				care = true
-				o.Care += wire.CareMark(&e.Event)
+				o.sum += wire.CareMark(&e.Event, entity)
+				o.records++
 			}
 		}
 		switch {
@@ -66,24 +68,21 @@ func newPart(entries []event.Entry, from Source, k key) *part {
 		batches := batchOf(all)
 		return &part{coded: func() []wire.Batch { return batches }}
 	}
-	p.outline = wire.Outline{Charts: charts.outlines, Writes: writesBy(authors, entries)}
+	p.charts, p.writes = charts, writesBy(authors, entries)
 	p.coded = sync.OnceValue(func() []wire.Batch { return batchOf(p.careEntries()) })
 	care := from.Care
 	posted := func(e event.Entry) bool {
-		unposted := func(entity event.Entity) bool {
-			_, ours := charts.index[entity]
-			return ours && !care.Posted(entity)
-		}
+		unposted := func(entity event.Entity) bool { return charts[entity] != nil && !care.Posted(entity) }
 		return e.ID.Phone != 0 && (e.Stamped-e.Time/1000 > longestWait || !slices.ContainsFunc(e.Entities, unposted))
 	}
 	p.unposted = sync.OnceValue(func() []wire.Batch { return batchOf(slices.DeleteFunc(p.careEntries(), posted)) })
 	return &p
 }
 
-// writesBy names all the entries of some phones, which is a range for each. The API's records are never posts.
+// writesBy names all the entries of some authors, which is a range for each.
 func writesBy(authors map[event.PhoneID]bool, entries []event.Entry) (writes stretch.Ranges) {
 	for i := range entries {
-		if id := entries[i].ID; id.Phone != 0 && authors[id.Phone] {
+		if id := entries[i].ID; authors[id.Phone] && stretch.Only(wire.ShortID(id)).Valid() {
 			writes.Add(wire.ShortID(id))
 		}
 	}
@@ -105,22 +104,4 @@ func batchOf(entries []event.Entry) []wire.Batch {
 		return nil
 	}
 	return []wire.Batch{wire.NewBatch(entries)}
-}
-
-// An outliner gathers an outline for each chart, in the order that they are met.
-type outliner struct {
-	outlines []wire.ChartOutline
-	index    map[event.Entity]int
-}
-
-func (o *outliner) of(entity event.Entity) *wire.ChartOutline {
-	i, met := o.index[entity]
-	if !met {
-		if o.index == nil {
-			o.index = map[event.Entity]int{}
-		}
-		i, o.index[entity] = len(o.outlines), len(o.outlines)
-		o.outlines = append(o.outlines, wire.ChartOutline{Entity: entity})
-	}
-	return &o.outlines[i]
 }

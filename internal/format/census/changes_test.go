@@ -48,3 +48,23 @@ func TestAChartThatIsStillBeingGatheredCostsTheNextListNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatGrewUnderTwoServersIsNotSentAgain(t *testing.T) {
+	chart := event.Entity{Type: "patient", Key: "P"}
+	listOf := func(entries uint32) *census.List {
+		line := census.Line{Entity: chart, Wards: []string{"A"}, Tally: census.Tally{Held: event.Spans{{Term: 1, From: 1, To: entries}}}}
+		return &census.List{Header: census.Header{Edition: census.Edition{Term: 1, Number: entries}}, Lines: []census.Line{line}}
+	}
+	had, sequel := listOf(7), census.NewSequel(clinic.Care{}, listOf(9))
+	e := event.Entry{Position: event.Position{Term: 2, Seq: 1}, Counts: []uint32{1}}
+	e.Entities, e.Kind, e.Body = []event.Entity{chart}, "note", []byte(`{}`)
+	sequel.Add(&e, "A")
+	list, err := sequel.Take(census.Edition{Term: 2, Number: 1}, event.Spans{e.Position.Span()}, nil, nil, secret)
+	if err != nil {
+		t.Fatal(err)
+	}
+	changes := list.Since(had)
+	if got, err := had.Apply(changes, secret.Key()); err != nil || len(changes.Lines) > 0 || got.Lines[0].Tally.Held.Len() != 10 {
+		t.Errorf("%+v gives %+v, %v", changes, got, err)
+	}
+}
