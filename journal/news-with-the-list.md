@@ -36,7 +36,7 @@ An outline names the edition of the list that it was made for, and any other ref
 ## What it costs
 
 After a short outage, a ward's notes and ordinary vital signs now wait for the end of the rebuild unless their chart is opened, as they already did after a long one.
-That holds only while lists are early. A post that was missed takes one more round trip to fetch than it did, and the chart is in doubt from the moment that it would have been.
+That holds only while lists are early. A post that was missed is fetched one round trip after the list, as before.
 
 ## Tried, and not kept
 

@@ -42,8 +42,8 @@ func (s *Server) newsSource() news.Source {
 // listWithNews is the message for a phone that has asked for the list.
 func (s *Server) listWithNews(answer lists.Answer) delivery.Message {
 	var follow func() *wire.News
-	if answer.News != nil {
-		follow = s.reads.news.Follow(s.now.Mono, s.newsSource(), answer.To.Client.Member.Ward, answer.Had, *answer.News)
+	if member := answer.To.Client.Member; answer.News != nil && member.Role.Reads() { // its role may have changed since it asked
+		follow = s.reads.news.Follow(s.now.Mono, s.newsSource(), member.Ward, answer.Had, *answer.News)
 	}
 	return delivery.Message{Quick: answer.Same && follow == nil, Build: func() (wire.Message, error) {
 		list := answer.Build()

@@ -168,3 +168,38 @@ func TestChartsWithLittleCareShareASum(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestAListBringsNewsOnlyIfThatIsShort(t *testing.T) {
+	const positions = wire.FewPositions + 2*pageSize
+	s := newSite(rand.New(rand.NewPCG(1, 0)), positions)
+	upTo := func(last uint32) event.Spans { return event.Spans{{Term: term, From: 1, To: last}} }
+	const none = wire.Everything + 1
+	for name, c := range map[string]struct {
+		had   event.Spans
+		wish  wire.Following
+		early bool
+		want  wire.Detail
+	}{
+		"an ordinary day":          {had: upTo(positions - 9), wish: wire.Following{Posted: true}, want: wire.Everything},
+		"an early list":            {had: upTo(positions - 9), wish: wire.Following{Posted: true}, early: true, want: wire.OutlineOnly},
+		"notes are waiting":        {had: upTo(positions - 9), wish: wire.Following{Posted: true, CareFirst: true}, want: wire.OutlineOnly},
+		"no posts":                 {had: upTo(positions - 9), early: true, want: wire.CareOnly},
+		"a backlog":                {had: upTo(9), wish: wire.Following{Posted: true}, early: true, want: wire.OutlineOnly},
+		"a backlog, and no posts":  {had: upTo(9), early: true, want: none},
+		"a long absence":           {had: upTo(9), wish: wire.Following{Posted: true}, want: none},
+		"a list that is not known": {wish: wire.Following{Posted: true}, early: true, want: none},
+		"nothing new":              {had: upTo(positions), want: none},
+		"only what was pending":    {had: upTo(positions), wish: wire.Following{Also: upTo(9)}, want: wire.Everything},
+	} {
+		if s.List.Limits = nil; c.early {
+			s.List.Limits = &census.Limits{}
+		}
+		got := none
+		if follow := new(Desk).Follow(0, s.Source, "A", c.had, c.wish); follow != nil {
+			got = follow().Detail
+		}
+		if got != c.want {
+			t.Errorf("%s: the detail is %d, want %d", name, got, c.want)
+		}
+	}
+}
