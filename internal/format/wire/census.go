@@ -16,7 +16,7 @@ type AskList struct {
 	Fresh bool // the phone has been out of touch, so a list from a few seconds ago will not do
 	// Silences is the SumOfSilences of the last List that it had.
 	Silences uint64
-	// Ordinary is the phone's last list that was not early, if Have is. The next such list differs far less from that one.
+	// Ordinary is the phone's last list that was not early, if Have is. The next such list may differ far less from that one.
 	Ordinary census.Edition
 	// Offers says that Have is an earlier term's, and that the phone would lend it. Lent is that list, after a List that Borrows.
 	Offers bool

@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/known/history/historytest"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
@@ -85,6 +86,33 @@ func TestANewServerBorrowsTheListThatItsPhonesHave(t *testing.T) {
 	s.keep(s.signed(3, 201, nil))
 	if lines := s.linesSent(asker{have: early.Header.Edition, ordinary: s.old.Header.Edition}, s.old); lines != 1 {
 		t.Errorf("the ordinary list takes %d lines", lines)
+	}
+}
+
+func TestTheFirstOrdinaryListFollowsFromAnEarlyOneThatIsNearer(t *testing.T) {
+	s := newLendingSite(t)
+	early := s.signed(2, 400, &census.Limits{})
+	s.keep(s.old)
+	s.keep(early)
+	s.keep(s.signed(3, 401, nil))
+	if lines := s.linesSent(asker{have: early.Header.Edition, ordinary: s.old.Header.Edition}, early); lines != 1 {
+		t.Errorf("it takes %d lines", lines)
+	}
+}
+
+func TestAnEarlyListOffersNoNewsOfScraps(t *testing.T) {
+	s := newLendingSite(t)
+	entries := s.fixture.Stamp(200)
+	for i := 0; i < 180; i += 2 {
+		s.fixture.Hold(s.fixture.Seal(entries[i:i+1], run.Whole))
+	}
+	s.fixture.Hold(s.fixture.Seal(entries[180:], run.Whole))
+	span := func(from, to int) event.Span {
+		return event.Span{Term: entries[0].Position.Term, From: entries[from].Position.Seq, To: entries[to].Position.Seq}
+	}
+	base := &census.List{Header: census.Header{Held: event.Spans{span(0, 189)}}}
+	if held := s.heldSince(base, s.fixture.Ledger.Known()); len(held) > 4 || !held.Covers(span(180, 199)) {
+		t.Errorf("it offers %v", held)
 	}
 }
 

@@ -237,9 +237,6 @@ func (l *Lister) Answers(now time.Duration) (answers []Answer) {
 
 func (l *Lister) answer(a asker) Answer {
 	newest, old := l.newest(), l.find(a.have)
-	if ordinary := l.find(a.ordinary); ordinary != nil && !newest.Early() {
-		old = ordinary
-	}
 	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences, Unsent: l.basis.Unsent, Term: a.term}
 	out.Waited = max(0, out.AsOf-a.at)
 	if a.silences == wire.SumOfSilences(out.Silences) {
@@ -248,14 +245,26 @@ func (l *Lister) answer(a asker) Answer {
 	if old == newest {
 		return Answer{To: a.session, Same: true, Build: func() *wire.List { return out }}
 	}
-	if l.packed[old] == nil {
-		l.packed[old] = sync.OnceValue(func() []byte { return wire.PackChanges(newest.Since(cmp.Or(old, &census.List{}))) })
+	choices := []func() []byte{l.changesFrom(old)}
+	if ordinary := l.find(a.ordinary); ordinary != nil && !newest.Early() {
+		choices = append(choices, l.changesFrom(ordinary))
 	}
-	packed := l.packed[old]
 	return Answer{To: a.session, Build: func() *wire.List {
-		out.Packed = packed()
+		for _, pack := range choices {
+			if packed := pack(); out.Packed == nil || len(packed) < len(out.Packed) {
+				out.Packed = packed
+			}
+		}
 		return out
 	}}
+}
+
+// changesFrom returns a function, safe on any goroutine, that packs the changes to the newest list from another, or from nil.
+func (l *Lister) changesFrom(old *census.List) func() []byte {
+	if newest := l.newest(); l.packed[old] == nil {
+		l.packed[old] = sync.OnceValue(func() []byte { return wire.PackChanges(newest.Since(cmp.Or(old, &census.List{}))) })
+	}
+	return l.packed[old]
 }
 
 // FirstIsComing reports whether the first early list of the term is being made, for which every dose on the site waits.
