@@ -26,6 +26,18 @@ A scratch build logged each of those messages as a phone got it. The list has 8,
 | Changes name only the lines that have begun or ceased to be gathered. | Nothing is paid for a line that stays as it was. |
 | Changes count a line's gains in the old server's term too. | 84 to 254 lines of the first list, at 12 bytes each, are not sent again. |
 | The first list also brings the news that the last server had named and not sent. | One or two round trips before the screen is right. |
+| The first ordinary list follows from whichever of a phone's two lists is nearer. | A sequel already has the outage's new lines, which were being sent a second time. Not timed. |
+
+Together, but for the last row, with 240 s of outage and one run each on 8 cores:
+
+| Until settled | Before | After |
+| --- | --- | --- |
+| Lists, news and their requests: seconds of air | 15.3 | 8.7 |
+| Their messages | 8,700 | 4,700 |
+| A later round, bytes | About 4,000, and 6,500 after the whole outage | About 2,000 |
+| Settled, s | 91 | 87 |
+
+Care was no sooner ready, since every ward then waited for the directory.
 
 ## Why the doubts are as safe
 
@@ -44,6 +56,7 @@ That holds only while lists are early. A post that was missed is fetched one rou
 | --- | --- |
 | Code a list's new lines in columns, with each key's shared start left out | 877 lines took 6.9 kB in place of 7.8. Two thirds of it is the keys' random digits. |
 | One sum for the whole ward | The blood is never posted, and some patient has always moved, so it would nearly always differ. |
+| Code an ordinary day's news against the 200 entries before it | A batch of 68 entries would take 2.2 kB in place of 4.8, but the codec cannot start from a context. Deflate with a dictionary saves only 0.6 kB. Four fifths of the bodies' bytes are notes and vital signs. |
 | Ask for the list less often | It says which phones are silent. |
 
 ## Wrong guesses
