@@ -10,7 +10,7 @@ import (
 // A Chart is the server's present view of one entity, less what the phone said that it had.
 type Chart struct {
 	wire.Chart
-	Entries []event.Entry // in history order; Body is nil where one is known to be missing
+	Entries []event.Entry // in history order, less those that Stamps stands for; Body is nil where one is known to be missing
 	Batched bool          // it answers an AskCharts
 	Urgent  bool          // and that was urgent
 	Seconds []event.Entry // later stamps of events that were stamped twice

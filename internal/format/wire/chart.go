@@ -16,7 +16,12 @@ type AskChart struct {
 	// Recent is how many of the newest entries are wanted beyond those that care needs. Zero asks only for what
 	// another ward would need.
 	Recent int
+	// Unstamped is the events that the phone has on the chart without stamps.
+	Unstamped Marks
 }
+
+// HasSome reports whether the phone has anything of the chart. All that it has of a patient who came in an outage is unstamped.
+func (m *AskChart) HasSome() bool { return len(m.Have.Held) > 0 || len(m.Unstamped) > 0 }
 
 // Chart is the server's present view of one entity, less what the phone said that it had. It is not a copy.
 type Chart struct {
@@ -26,6 +31,8 @@ type Chart struct {
 	Packed  []byte // canonical entries, deflated: the history in order, and then its second stamps
 	Coded   *Batch // the same, in place of Packed
 	Seconds int    // how many of them are second stamps
+	// Stamps stands for the rest of the history's entries, whose events the request named. It is nil if there are none.
+	Stamps *Stamps
 	// Tally is every entry that the chart stands for, whether it is here, was had already, or was left out as old.
 	Tally    census.Tally
 	Order    []event.Position // of the history, if an entry was stamped late, with the position that it goes ahead of

@@ -231,7 +231,7 @@ func (a *App) addRequest(ask *wire.AskCharts, entity event.Entity, recent int) {
 	last, asked := a.behind.asked[entity]
 	again := asked && last >= recent || slices.ContainsFunc(ask.Charts, func(r wire.AskChart) bool { return r.Entity == entity })
 	if !again && len(ask.Charts) < wire.MaxChartsAsked {
-		ask.Charts = append(ask.Charts, wire.AskChart{Entity: entity, Have: a.files().HaveFor(entity, recent), Recent: recent})
+		ask.Charts = append(ask.Charts, a.files().Request(entity, recent))
 	}
 }
 
@@ -298,6 +298,16 @@ func (a *App) requestAlerted(ask *wire.AskCharts) {
 
 // takeChart files the server's answer about one chart.
 func (a *App) takeChart(chart phone.Chart) {
+	a.behind.settled = false
+	if chart.Batched {
+		*a.behind.awaits(chart.Urgent) = false
+	}
+	if !a.files().JoinStamps(&chart) {
+		if asked := a.answers[chart.Entity]; asked != nil {
+			asked.asked = time.Time{} // so it is asked for again at once
+		}
+		return
+	}
 	a.files().FileChart(chart, now())
 	if a.behind.asked == nil {
 		a.behind.asked = map[event.Entity]int{}
@@ -305,10 +315,6 @@ func (a *App) takeChart(chart phone.Chart) {
 	a.behind.asked[chart.Entity] = max(a.behind.asked[chart.Entity], chart.Recent)
 	a.behind.losses.noteAnswer(chart.Entity)
 	a.behind.overtaken.noteAnswer(chart)
-	a.behind.settled = false
-	if chart.Batched {
-		*a.behind.awaits(chart.Urgent) = false
-	}
 	a.behind.counted = false
 	a.saving.unsaved = true
 	if a.saving.fetched += len(chart.Entries); a.saving.fetched < manyFetched {

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -93,8 +92,8 @@ func (a *App) request(entity event.Entity, engine phone.Status, period time.Dura
 	}
 	if time.Since(last.asked) >= period {
 		last.asked, last.awaited = time.Now(), true
-		request := &wire.AskChart{Entity: entity, Have: a.files().Have(entity), Recent: a.files().Recent()}
-		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(request) })
+		request := a.files().Request(entity, a.files().Recent())
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { p.Ask(&request) })
 	}
 }
 

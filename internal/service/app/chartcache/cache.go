@@ -33,6 +33,7 @@ type Cache struct {
 	inventories map[event.Entity]*inventory
 	failures    map[event.Entity]failure
 	claims      map[event.Entity]claim
+	unmatched   map[event.Entity]bool // the last answer had stamps that fit no events of the chart
 	arrivals    arrivals
 	decoded     decoded
 	again       rereading
@@ -98,7 +99,8 @@ func Open(st store.Store, room int, changed func(event.Entity, *event.Entry)) *C
 		store: st, changed: changed, cards: map[event.Entity]*Card{}, trays: map[event.Entity][]byte{},
 		charts:      staged{beneath: st, changes: map[string][]byte{}},
 		inventories: map[event.Entity]*inventory{}, failures: map[event.Entity]failure{}, claims: map[event.Entity]claim{},
-		read: saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
+		unmatched: map[event.Entity]bool{},
+		read:      saved.Read, list: saved.List, asOf: saved.AsOf, space: space{room: room, recent: saved.Recent, contents: size},
 	}
 	if c.read.Assurance == nil {
 		c.Assure(Assurance{AsOf: saved.AsOf})

@@ -16,11 +16,9 @@ type claim struct {
 	answered bool
 }
 
-// Have is the entries that the server need not send. A unit's that are owed may be bare.
-func (c *Cache) Have(entity event.Entity) census.Tally { return c.HaveFor(entity, c.Recent()) }
-
-// HaveFor is Have for a request of so many recent entries. A summary's orders are asked for again, to learn which it omits.
-func (c *Cache) HaveFor(entity event.Entity, recent int) (have census.Tally) {
+// have is the entries that the server need not send, for a request of so many recent ones. A unit's that are owed may be
+// bare. A summary's orders are asked for again, to learn which it omits.
+func (c *Cache) have(entity event.Entity, recent int) (have census.Tally) {
 	if isSummary(entity, recent) {
 		have = census.TallyOf(entity, slices.DeleteFunc(slices.Clone(c.stamps(entity)), isOrder))
 	} else if !isUnit(entity) || !c.Card(entity).Owed {

@@ -27,13 +27,13 @@ func cutToSummaries(c *Cache) {
 func TestAnAnswerDoesNotCompleteAChartThatWasCutSinceItWasAskedFor(t *testing.T) {
 	c := listedInFull(memstore.New())
 	var answer phone.Chart
-	answer.Entity, answer.Recent, answer.Tally = ours, mostRecent, c.Have(ours)
+	answer.Entity, answer.Recent, answer.Tally = ours, mostRecent, c.Request(ours, c.Recent()).Have
 	cutToSummaries(c)
 	c.FileChart(answer, 0)
 	if !c.Card(ours).Owed {
 		t.Fatalf("it passes for complete with %d of %d entries", len(c.History(ours)), len(chartOf(ours)))
 	}
-	c.Have(ours)
+	c.Request(ours, c.Recent())
 	answer.Entries = chartOf(ours)
 	c.FileChart(answer, 0)
 	if c.Card(ours).Owed || c.Behind(ours) {

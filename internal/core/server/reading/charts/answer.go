@@ -75,10 +75,10 @@ func (s Source) answer(ask wire.AskChart, view *CareView) func() (*wire.Chart, e
 		if partial {
 			keep = withAllCare(keep, chart.Entries, ask.Entity, care)
 		}
-		if care != nil && (out.Early || partial) && hadChart {
-			abridgeEarly(&out, chart, keep, ask.Have, care)
+		if care != nil && (out.Early || partial) && ask.HasSome() {
+			abridgeEarly(&out, chart, keep, ask, care)
 		} else {
-			abridge(&out, chart, keep, ask.Have)
+			abridge(&out, chart, keep, ask)
 		}
 		if long != nil {
 			long.account(&out, chart)
@@ -144,7 +144,8 @@ func (s Source) AnswerSeveral(asks []wire.AskChart) func() (*wire.Charts, error)
 }
 
 // abridge fills in an answer with the entries that care needs and that the phone lacks.
-func abridge(out *wire.Chart, chart Chart, keep []bool, have census.Tally) {
+func abridge(out *wire.Chart, chart Chart, keep []bool, ask wire.AskChart) {
+	have := ask.Have
 	out.Order = orderOf(chart.Entries, keep)
 	var lacked []event.Entry
 	stamps := chart.Entries
@@ -157,16 +158,12 @@ func abridge(out *wire.Chart, chart Chart, keep []bool, have census.Tally) {
 		}
 	}
 	sent, left := fitting(captioned(out.Entity, lacked))
-	if len(have.Held) > 0 {
-		out.Squeeze(sent)
-	} else { // a phone that has just joined has a whole ward to decode
-		out.Pack(sent)
-	}
 	for _, second := range chart.seconds {
 		if slices.ContainsFunc(sent, func(e event.Entry) bool { return e.Position == second.Position }) {
 			out.Seconds++
 		}
 	}
+	putEntries(out, sent, ask)
 	out.Tally = tallyOf(out.Entity, stamps)
 	if len(left) > 0 {
 		out.Tally.Held = out.Tally.Held.Minus(tallyOf(out.Entity, left).Held) // so the phone asks again
@@ -176,6 +173,18 @@ func abridge(out *wire.Chart, chart Chart, keep []bool, have census.Tally) {
 		out.Stands = out.Tally.Unbroken()
 		// A snapshot omits the observations between doses, which would take a span for each. The phone's own fill those gaps.
 		out.Tally = out.Tally.With(census.Tally{Held: have.Held.Intersect(out.Stands)})
+	}
+}
+
+// putEntries sets an answer's entries, which end with its second stamps.
+func putEntries(out *wire.Chart, entries []event.Entry, ask wire.AskChart) {
+	history := len(entries) - out.Seconds
+	whole, stamps := ask.Unstamped.Strip(entries[:history])
+	whole, out.Stamps = slices.Concat(whole, entries[history:]), stamps
+	if ask.HasSome() {
+		out.Squeeze(whole)
+	} else { // a phone that has just joined has a whole ward to decode
+		out.Pack(whole)
 	}
 }
 

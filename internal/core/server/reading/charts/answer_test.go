@@ -37,8 +37,8 @@ func TestAChartIsNotFoldedOnlyWhereThatWouldChangeNoAnswer(t *testing.T) {
 		}
 		spared = append(spared, had)
 		quick, folded := wire.Chart{Entity: entity}, wire.Chart{Entity: entity}
-		abridge(&quick, chart, slices.Repeat([]bool{true}, len(s.Entries)), ask.Have)
-		abridge(&folded, chart, clinic.Care{}.Keep(entity, s.Entries, recent), ask.Have)
+		abridge(&quick, chart, slices.Repeat([]bool{true}, len(s.Entries)), ask)
+		abridge(&folded, chart, clinic.Care{}.Keep(entity, s.Entries, recent), ask)
 		if !reflect.DeepEqual(quick, folded) {
 			t.Errorf("a phone with %d entries is sent another answer", had)
 		}
@@ -58,7 +58,7 @@ func TestAnEarlyAnswerNamesWhatThePhoneHasInOneSpan(t *testing.T) {
 		}
 	}
 	out := wire.Chart{Entity: entity, Early: true}
-	abridge(&out, Chart{Entries: carried}, slices.Repeat([]bool{true}, len(carried)), census.TallyOf(entity, s.Entries[:7]))
+	abridge(&out, Chart{Entries: carried}, slices.Repeat([]bool{true}, len(carried)), wire.AskChart{Have: census.TallyOf(entity, s.Entries[:7])})
 	if want := census.TallyOf(entity, append(s.Entries[:7:7], s.Entries[8])); !reflect.DeepEqual(out.Tally.Held, want.Held) {
 		t.Errorf("the answer names %v, and not just what the phone had or was sent, %v", out.Tally.Held, want.Held)
 	}

@@ -15,8 +15,8 @@ import (
 // newestInRebuild is as many as a hub keeps.
 const newestInRebuild = 32
 
-// abridgeEarly is abridge for an early or partial answer to a phone that has had the chart.
-func abridgeEarly(out *wire.Chart, chart Chart, keep []bool, have census.Tally, care census.Care) {
+// abridgeEarly is abridge for an early or partial answer to a phone that has some of the chart, if only as posts.
+func abridgeEarly(out *wire.Chart, chart Chart, keep []bool, ask wire.AskChart, care census.Care) {
 	keep = slices.Clone(keep) // other answers share it
 	var putOff []event.Entry
 	lapsing := 0
@@ -25,10 +25,10 @@ func abridgeEarly(out *wire.Chart, chart Chart, keep []bool, have census.Tally, 
 		if e.Body == nil || !care.Lapses(out.Entity, e.Kind) {
 			continue
 		}
-		if lapsing++; lapsing > newestInRebuild && keep[i] && !have.Has(e, out.Entity) {
+		if lapsing++; lapsing > newestInRebuild && keep[i] && !ask.Have.Has(e, out.Entity) {
 			keep[i], putOff = false, append(putOff, *e)
 		}
 	}
-	abridge(out, chart, keep, have)
+	abridge(out, chart, keep, ask)
 	out.Tally.Held = out.Tally.Held.Minus(tallyOf(out.Entity, putOff).Held)
 }

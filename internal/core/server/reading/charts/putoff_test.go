@@ -25,7 +25,7 @@ func TestInARebuildAChartBringsItsCareAndNewestNotesAndLeavesThePhoneBehindOnThe
 	whole, have := census.TallyOf(patient, entries), census.TallyOf(patient, entries[:had])
 	for _, want := range []int{(all-had)/10 + newestInRebuild, 0} { // an open chart is asked for again and again
 		out := wire.Chart{Entity: patient, Early: true}
-		abridgeEarly(&out, Chart{Entries: entries}, slices.Repeat([]bool{true}, all), have, clinic.Care{})
+		abridgeEarly(&out, Chart{Entries: entries}, slices.Repeat([]bool{true}, all), wire.AskChart{Have: have}, clinic.Care{})
 		sent, err := out.Entries()
 		if err != nil || len(sent) != want {
 			t.Fatalf("%d entries are sent, not %d: %v", len(sent), want, err)

@@ -1,0 +1,66 @@
+package app
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+)
+
+func TestAnOpenedChartIsSentOnlyTheStampsOfItsPosts(t *testing.T) {
+	for name, story := range map[string]struct {
+		missesOne, dropsOne bool
+		doses               int // that cross the air
+	}{
+		"it had every post":                      {},
+		"it missed one":                          {missesOne: true, doses: 1},
+		"it drops one while it awaits an answer": {dropsOne: true, doses: dosesInBacklog},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inWard(t, func(t *testing.T, w *darkWard) {
+				s := &starvedPhone{darkWard: w, radio: radio{site: w.testSite}}
+				s.radio.setReach(false)
+				s.playOutage(false, story.missesOne)
+				doses := 0
+				countsDoses := func(m wire.Message) bool {
+					if chart, ok := m.(*wire.Chart); ok {
+						for _, e := range must(chart.Entries()) {
+							if e.Kind == record.KindDose {
+								doses++
+							}
+						}
+					}
+					return false
+				}
+				s.allow(wire.OutlineOnly)
+				w.delay(func(m wire.Message) bool { _, isChart := m.(*wire.Chart); return isChart })
+				w.bea.lockedChart(Query{Key: "P-1"})
+				if w.bea.use(time.Second, onScreen); story.dropsOne {
+					w.bea.mu.Lock()
+					first := w.bea.files().Unstamped(patient("P-1"), 0)[0]
+					w.bea.files().DropUnstamped(patient("P-1"), func(id event.ID) bool { return id == first })
+					w.bea.mu.Unlock()
+				}
+				w.delay(countsDoses)
+				for range 2 {
+					w.bea.use(time.Second, onScreen)
+					w.bea.lockedChart(Query{Key: "P-1"})
+				}
+				w.bea.use(time.Second, onScreen)
+
+				same := func(a, b *record.Record) bool { return a.ID == b.ID && a.Position == b.Position }
+				got, want := w.bea.lockedChart(Query{Key: "P-1", Lines: 1 << 20}).Timeline, must(w.truth().Patient("P-1")).Timeline
+				if !slices.EqualFunc(got, want, same) {
+					t.Errorf("its chart has %d records, which are not the server's %d", len(got), len(want))
+				}
+				if w.delay(nil); doses != story.doses {
+					t.Errorf("it was sent %d doses whole, not %d", doses, story.doses)
+				}
+			})
+		})
+	}
+}
