@@ -18,13 +18,22 @@ func shrink(m Message, fields []byte) []byte {
 	if len(fields) < leastDeflated || len(fields) > MaxMessage {
 		return fields
 	}
-	switch m.(type) {
-	case *Proof, *Roster, *Welcome, *Report, *Plan, *SiteStanding:
+	if repeatsItself(m) {
 		if deflated := pack.Deflate(fields); len(deflated) < len(fields) {
 			return append([]byte{deflatedMark}, deflated...)
 		}
 	}
 	return fields
+}
+
+func repeatsItself(m Message) bool {
+	switch m := m.(type) {
+	case *Proof, *Roster, *Welcome, *Report, *Plan, *SiteStanding, *AskCharts:
+		return true
+	case *Chart:
+		return len(m.Order) > 0 // the rest is packed already
+	}
+	return false
 }
 
 // expand undoes shrink.

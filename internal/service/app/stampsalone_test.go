@@ -10,6 +10,16 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+func chartsIn(m wire.Message) []wire.Chart {
+	switch m := m.(type) {
+	case *wire.Chart:
+		return []wire.Chart{*m}
+	case *wire.Charts:
+		return m.Charts
+	}
+	return nil
+}
+
 func TestAnOpenedChartIsSentOnlyTheStampsOfItsPosts(t *testing.T) {
 	for name, story := range map[string]struct {
 		missesOne, dropsOne bool
@@ -17,32 +27,37 @@ func TestAnOpenedChartIsSentOnlyTheStampsOfItsPosts(t *testing.T) {
 	}{
 		"it had every post":                      {},
 		"it missed one":                          {missesOne: true, doses: 1},
-		"it drops one while it awaits an answer": {dropsOne: true, doses: dosesInBacklog},
+		"it drops one while it awaits an answer": {dropsOne: true, doses: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			inWard(t, func(t *testing.T, w *darkWard) {
+				chen := w.enrol("chen", "B") // or bea would be sent the backlog to keep
+				chen.write("Q-1", "register", `"body":{"ward":"B"}`)
+				chen.use(time.Second, inPocket)
+				w.work(time.Minute)
 				s := &starvedPhone{darkWard: w, radio: radio{site: w.testSite}}
 				s.radio.setReach(false)
 				s.playOutage(false, story.missesOne)
 				doses := 0
 				countsDoses := func(m wire.Message) bool {
-					if chart, ok := m.(*wire.Chart); ok {
-						for _, e := range must(chart.Entries()) {
-							if e.Kind == record.KindDose {
-								doses++
-							}
-						}
+					for _, chart := range chartsIn(m) {
+						doses += len(slices.DeleteFunc(must(chart.Entries()), func(e event.Entry) bool { return e.Kind != record.KindDose }))
 					}
 					return false
 				}
 				s.allow(wire.OutlineOnly)
-				w.delay(func(m wire.Message) bool { _, isChart := m.(*wire.Chart); return isChart })
+				w.bea.mu.Lock()
+				posts := w.bea.files().Unstamped(patient("P-1"), 0)
+				w.bea.mu.Unlock()
+				if len(posts) < dosesInBacklog-1 {
+					t.Fatalf("it has only %d posts", len(posts))
+				}
+				w.delay(func(m wire.Message) bool { return len(chartsIn(m)) > 0 })
 				w.bea.lockedChart(Query{Key: "P-1"})
 				if w.bea.use(time.Second, onScreen); story.dropsOne {
 					w.bea.mu.Lock()
-					first := w.bea.files().Unstamped(patient("P-1"), 0)[0]
-					w.bea.files().DropUnstamped(patient("P-1"), func(id event.ID) bool { return id == first })
+					w.bea.files().DropUnstamped(patient("P-1"), func(id event.ID) bool { return id == posts[0] })
 					w.bea.mu.Unlock()
 				}
 				w.delay(countsDoses)

@@ -44,7 +44,7 @@ func TestAPhoneThatKeepsAskingGetsAllThatItNeedsOfALongChart(t *testing.T) {
 			peak = max(peak, weight)
 		}
 		out := wire.Chart{Entity: patient, Recent: 1024}
-		abridge(&out, chart, clinic.Care{}.Keep(patient, chart.Entries, out.Recent), have)
+		abridge(&out, chart, clinic.Care{}.Keep(patient, chart.Entries, out.Recent), wire.AskChart{Have: have})
 		long.account(&out, chart)
 		sent, err := out.Entries()
 		if err != nil {
