@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server/known/history/historytest"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -36,5 +39,20 @@ func TestInARebuildAChartBringsItsCareAndNewestNotesAndLeavesThePhoneBehindOnThe
 		if !slices.Equal(out.Stands, whole.Held) {
 			t.Errorf("it vouches for the care of %v", out.Stands)
 		}
+	}
+}
+
+func TestInARebuildAChartThatIsAllPostsBringsOnlyItsNewestNotes(t *testing.T) {
+	h := historytest.New(t, "ann")
+	entries := h.Stamp(100)[2:] // the first have yet to come back
+	h.Hold(h.Seal(entries, run.Whole))
+	source := Source{History: h.History, Site: report.Standing{State: report.Rebuilding}, Care: clinic.Care{}}
+	posts := wire.MarksOf([]event.Entry{{Event: entries[len(entries)-1].Event}})
+	answer, err := source.Answer(wire.AskChart{Entity: entries[0].Entities[0], Recent: 1024, Unstamped: posts})()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sent, err := answer.Entries(); err != nil || len(sent) != newestInRebuild-1 || answer.Coded == nil {
+		t.Errorf("%d entries are sent whole, or they are only deflated: %v", len(sent), err)
 	}
 }
