@@ -115,6 +115,9 @@ func (a *App) notice(engine phone.Status) {
 		a.pace.heard = time.Now()
 		a.version++
 	}
+	if engine.SyncDeclined && !a.wantsWholeSite() { // a sync that fell due is not followed by another
+		a.pace.heard = time.Time{}
+	}
 	if !a.engineSaysRebuilding(engine) {
 		a.pace.rebuildSeen = time.Time{}
 	} else if a.pace.rebuildSeen.IsZero() {

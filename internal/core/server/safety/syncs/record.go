@@ -44,6 +44,7 @@ func (s *Syncer) Ended(c *clients.Session) {
 	if asked.syncing != nil {
 		p.synced = *asked.syncing
 		asked.syncing = nil
+		s.following.endHaul(c)
 	}
 }
 
