@@ -15,7 +15,7 @@ import (
 // historyWeights is history's share of a full channel, beside the weights in package transfer. The charts in use come
 // before the backlog's copies, and those before the history that has dozens.
 var historyWeights = map[planner.Stage]float64{
-	planner.Tail: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8,
+	planner.Tail: 12, planner.Unlisted: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8,
 	planner.Pictures: 1.0 / 512,
 }
 

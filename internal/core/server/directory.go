@@ -78,21 +78,22 @@ func (s *Server) stillAsking(what directoryAsk) bool {
 
 func (s *Server) askDirectory(from *client, what directoryAsk, wanted directory.Holding) {
 	kind := transfer.Outboxes
-	if what == forGuide { // it is large, and no chart can be given before the outboxes are in
+	if what == forGuide && len(wanted.Snapshot) > 0 { // it is large, and no chart can be given before the outboxes are in
 		kind = transfer.History
 	}
 	first, _ := s.startUpload(&upload{session: from.Session, directory: what, parts: wanted}, kind)
 	s.sendNow(from.Session, &wire.AskDirectory{Read: first, Wanted: wanted})
 }
 
-func (s *Server) takeDirectory(from *client, what directoryAsk, answer wire.Message) {
+func (s *Server) takeDirectory(u *upload, answer wire.Message) {
+	from := u.session.Client
 	m, ok := answer.(*wire.Directory)
 	if !ok {
 		m = &wire.Directory{}
 	}
-	switch what {
+	switch u.directory {
 	case forGuide:
-		start(s, s.directory.consultant.Take(from, m.Parts))
+		start(s, s.directory.consultant.Take(from, u.parts, m.Parts))
 	case forCounts:
 		s.directory.counter.Take(from, m.Parts)
 	case forCheckpoints:

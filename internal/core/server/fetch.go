@@ -73,7 +73,7 @@ func (s *Server) askPieces(pieces []planner.Piece, helped *transfer.Upload) time
 	u := &upload{session: c, pieces: pieces, proofs: s.rebuild.fetcher.NeedsProofs(piece)}
 	u.Helps = helped
 	kind := transfer.History
-	if piece.Stage == planner.Tail || helped != nil && helped.Kind == transfer.Tail {
+	if piece.Stage.BeforeLists() || helped != nil && helped.Kind == transfer.Tail {
 		kind = transfer.Tail
 	}
 	first, airtime := s.startUpload(u, kind)

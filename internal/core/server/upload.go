@@ -103,7 +103,7 @@ func (s *Server) complete(u *upload, answer wire.Message) error {
 	case u.piled != nil:
 		s.takePiled(c, answer)
 	case u.directory != 0:
-		s.takeDirectory(c.Client, u.directory, answer)
+		s.takeDirectory(u, answer)
 	default:
 		batch, ok := answer.(*wire.Submit)
 		if !ok {

@@ -77,6 +77,9 @@ func (v *CareView) Complete() bool { return v.shortlist != nil && v.Named() }
 // Named reports whether every position is in the snapshot, or in an index that has come.
 func (v *CareView) Named() bool { return len(v.unnamed()) == 0 }
 
+// Accounted is Named, but a volume will do too: it shows which charts its pages have nothing of.
+func (v *CareView) Accounted() bool { return len(v.unnamed().Minus(v.source.Guide.Covered())) == 0 }
+
 // Origin changes if a chart may have changed otherwise than in the pages of After, or by the coming of its old pages.
 func (v *CareView) Origin() string {
 	return fmt.Sprint(v.snapshot.Covers, len(v.snapshot.Charts), v.shortlist != nil, v.unnamed(), v.site.writtenOff)

@@ -44,7 +44,7 @@ type Basis struct {
 
 // Guide takes the directory that a rebuild has brought. Its snapshot is kept until an ordinary list has been made.
 func (l *Lister) Guide(guide directory.Guide) {
-	if len(guide.Snapshot().Covers) > 0 || l.warm || l.guide.Revoked(l.history.Roster) {
+	if len(guide.Snapshot().Covers) > 0 || len(l.guide.Snapshot().Covers) == 0 || l.warm || l.guide.Revoked(l.history.Roster) {
 		l.guide = guide
 	}
 }
@@ -63,7 +63,7 @@ func (l *Lister) Basis(asOf int64, standing string, shared charts.SharedVersion,
 	source := l.source(charts.Source{History: l.history, Care: l.care})
 	if b.base = l.sequelBase(lacking); b.base != nil {
 		b.sequelKey = fmt.Sprint(b.base.Header.Edition, b.authors, l.history.Void)
-		b.held, b.early = l.heldSince(b.base, b.known), fmt.Sprint(b.sequelKey, source.Shortlist() != nil)
+		b.held, b.early = l.heldSince(b.base, b.known), fmt.Sprint(b.sequelKey, source.Shortlist() != nil, l.guide.Covered())
 		return b
 	}
 	if !source.Lends() || !lacking && (l.early == nil || l.warm) {

@@ -132,10 +132,10 @@ func (l *Lister) readerOf(set event.Spans) func(visit func(*event.Entry)) error 
 	}
 }
 
-// recallFrom is nil until the snapshot and the pages that it does not cover have come, or else all the pages.
+// recallFrom is nil until each page has come, or is covered by a volume or the snapshot. No chart could be ready sooner.
 func recallFrom(source charts.Source) census.Recall {
 	view := source.ForCare()
-	if !view.Named() {
+	if !view.Accounted() {
 		return nil
 	}
 	return func(entity event.Entity) (census.Tally, bool, error) {

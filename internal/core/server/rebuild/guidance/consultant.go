@@ -88,8 +88,9 @@ func (c *Consultant) Due(survey Survey) bool {
 // LookAgain makes it due, since the trove has gained a snapshot, or the roster a relic.
 func (c *Consultant) LookAgain() { c.looked = Survey{} }
 
-// Seek is the phone with the newest snapshot, or else with the most sections and volumes that have not come and are
-// not on their way. It is nil if none has anything. Once one snapshot has been asked for, only its sections are wanted.
+// Seek is the phone with the most volumes that have not come and are not on their way. Those are asked for by themselves, since
+// they are small and every new patient's doses wait for them. With none left, it is the phone with the newest snapshot, or
+// else with the most of its sections. It is nil if none has anything. Once one snapshot has been asked for, only its sections are wanted.
 // So while phones are arriving, it waits for a fresh one: most have an older, which could double the pages that care waits for.
 // Slow phones are asked once there is no history to fetch, since what they hold may be all that is left of a chart.
 func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (best *clients.Client, wanted directory.Holding) {
@@ -115,11 +116,16 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 	}
 	for _, client := range among {
 		held := c.offers.notes.Of(client)
-		if !client.Ready || client.Slow() && c.looked.Fetching || client.Member.Revoked || held.gaveGuide {
+		if !client.Ready || client.Slow() && c.looked.Fetching || client.Member.Revoked {
 			continue
 		}
-		offer := directory.Holding{Volumes: held.Volumes.Intersect(unlisted)}
-		if fresh := held.Sections &^ have.Sections; fresh != 0 && len(held.Snapshot) == 1 && !held.SnapshotRevoked(h.Roster) && worthTaking(held.Snapshot) {
+		var offer directory.Holding
+		if !held.gaveVolumes {
+			offer.Volumes = held.Volumes.Intersect(unlisted)
+		}
+		fresh := held.Sections &^ have.Sections
+		hasSections := fresh != 0 && len(held.Snapshot) == 1 && !held.gaveSnapshot && !held.SnapshotRevoked(h.Roster)
+		if hasSections && worthTaking(held.Snapshot) && len(offer.Volumes) == 0 {
 			offer.Snapshot = held.Snapshot
 			offer.Sections = fresh
 		}
@@ -133,7 +139,7 @@ func (c *Consultant) Seek(among []*clients.Client, coming directory.Holding) (be
 	return best, wanted
 }
 
-// compareOffers is positive if the first has the newer snapshot, or else more of its sections, or else more volumes.
+// compareOffers is positive if the first has more volumes, or else the newer snapshot, or else more of its sections.
 func compareOffers(a, b directory.Holding) int {
 	reach := func(h directory.Holding) (last event.Position) {
 		for _, span := range h.Snapshot {
@@ -142,9 +148,9 @@ func compareOffers(a, b directory.Holding) int {
 		return last
 	}
 	return cmp.Or(
+		a.Volumes.Len()-b.Volumes.Len(),
 		reach(a).Compare(reach(b)),
 		bits.OnesCount64(uint64(a.Sections))-bits.OnesCount64(uint64(b.Sections)),
-		a.Volumes.Len()-b.Volumes.Len(),
 	)
 }
 
@@ -187,9 +193,13 @@ type Unpacked struct {
 	guide    directory.Guide
 }
 
-// Take returns a job that decodes the genuine parts of an answer.
-func (c *Consultant) Take(from *clients.Client, parts []directory.Part) func() Unpacked {
-	c.offers.notes.Of(from).gaveGuide = true
+// Take returns a job that decodes the genuine parts of the answer to what Seek wanted.
+func (c *Consultant) Take(from *clients.Client, wanted directory.Holding, parts []directory.Part) func() Unpacked {
+	if held := c.offers.notes.Of(from); len(wanted.Volumes) > 0 {
+		held.gaveVolumes = true
+	} else {
+		held.gaveSnapshot = true
+	}
 	c.forgetRevoked()
 	var volumes, sections []directory.Part
 	for _, p := range parts {

@@ -59,7 +59,7 @@ func TestEachSectionIsTakenOnceAndOutlivesARestart(t *testing.T) {
 		}
 	}
 	for from, parts := range answers {
-		consultant.Add(consultant.Take(from, parts)())
+		consultant.Add(consultant.Take(from, coming, parts)())
 	}
 	if got := consultant.Guide().Snapshot(); sent != 3 || len(got.Charts) != 3 || !got.Covers.Covers(newest) {
 		t.Errorf("%d sections were sent, and make %d charts that cover %v; want the newest three", sent, len(got.Charts), got.Covers)

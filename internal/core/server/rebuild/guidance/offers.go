@@ -24,9 +24,11 @@ type Offers struct {
 
 type offer struct {
 	directory.Holding
-	gaveGuide   bool // it has been asked for volumes or a snapshot since
-	gaveCounts  bool
-	gaveGleaner bool
+	// It has answered a request for each of these since.
+	gaveVolumes  bool
+	gaveSnapshot bool
+	gaveCounts   bool
+	gaveGleaner  bool
 }
 
 // Heard takes a client's report.

@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/directory"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/clock"
@@ -94,6 +95,17 @@ func (o *Opened) Spared() event.Spans {
 		return snapshot.Covers
 	}
 	return o.consultant.Expected()
+}
+
+// Unlisted is the positions that neither an index nor a volume accounts for, once those are at most a volume's worth. Until
+// their indexes have come, no chart can show that it has no past.
+func (o *Opened) Unlisted() event.Spans {
+	listed := o.consultant.Guide().Covered()
+	unlisted := o.history.Extent.Minus(listed).Minus(o.history.Ledger.Known())
+	if len(listed) == 0 || len(unlisted.Pages()) > directory.VolumePages {
+		return nil
+	}
+	return unlisted
 }
 
 // Recent is how many seconds back a chart in use needs every record.

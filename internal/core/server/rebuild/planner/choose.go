@@ -47,7 +47,7 @@ func (c *chooser) first(wants int, streaming bool) (Piece, bool) {
 	visits := 0
 	for _, w := range c.among {
 		later := w.stage > c.among[0].stage || w.turn != c.among[0].turn || w.levels[0] != c.among[0].levels[0]
-		if wants == 0 || visits > mostVisits || streaming && later || w.stage == Spare && c.Busy() || w.stage != Tail && c.tailOnly {
+		if wants == 0 || visits > mostVisits || streaming && later || w.stage == Spare && c.Busy() || c.tailOnly && !w.stage.BeforeLists() {
 			break
 		}
 		if !c.settled && (w.stage == Spare || c.inTail(w.page)) || c.followsRecords(w) {

@@ -46,6 +46,8 @@ type Library interface {
 	Recent() int64
 	// Spared is the positions whose essentials the charts in use have from a snapshot.
 	Spared() event.Spans
+	// Unlisted is the positions that neither an index nor a volume of the directory accounts for, if they are only a few pages.
+	Unlisted() event.Spans
 	// Symbols is which layer must be decoded next to give a page a level, for which positions, and how many more
 	// symbols that takes. With no positions there is nothing to decode.
 	Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int)
@@ -168,7 +170,7 @@ func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
 	return piece, ok
 }
 
-// NextOfTail is Next for the tail alone.
+// NextOfTail is Next for the tail, and for the other stages that come before the first list.
 func (p *Planner) NextOfTail(settled bool, links Links) (Piece, bool) {
 	c := chooser{Planner: p, among: p.queue, links: links, settled: settled, tailOnly: true}
 	piece, ok := c.first(len(p.queue), false)

@@ -23,6 +23,7 @@ type fakeLibrary struct {
 	times    map[uint32]int64 // of pages, by their first position
 	awaited  map[uint32]run.Parts
 	spared   event.Spans
+	unlisted event.Spans
 }
 
 type taking struct {
@@ -54,6 +55,8 @@ func (l *fakeLibrary) Awaited(page event.Span) run.Parts { return l.awaited[page
 func (*fakeLibrary) Recent() int64 { return 4 * 60 * 60 }
 
 func (l *fakeLibrary) Spared() event.Spans { return l.spared }
+
+func (l *fakeLibrary) Unlisted() event.Spans { return l.unlisted }
 
 func (l *fakeLibrary) Symbols(page event.Span, level run.Parts) (layer share.Layer, need event.Spans, lacking int) {
 	if lacking = share.K; level == run.Whole {
@@ -230,5 +233,17 @@ func TestNoPhonesAreWantedForPagesThatComeAnotherWay(t *testing.T) {
 	holders[1].Outbox = positions(9, 16)
 	if p.Survey(positions(1, 16), holders); p.Shortfall() != 0 {
 		t.Errorf("with both in outboxes, %d more are wanted", p.Shortfall())
+	}
+}
+
+func TestTheEssentialsThatNoVolumeListsComeWithTheTailAndNothingElseDoes(t *testing.T) {
+	p := New(&fakeLibrary{unlisted: positions(9, 20)})
+	p.Survey(positions(1, 20), []*Holder{holding(1, 16, page), holding(17, 20, run.Whole)})
+	var asked []string
+	for piece, ok := p.NextOfTail(true, lastSender{}); ok; piece, ok = p.NextOfTail(true, lastSender{}) {
+		asked = append(asked, fmt.Sprint(piece.Spans.Hull().From, "/", piece.Level))
+	}
+	if got, want := fmt.Sprint(asked), "[17/7 9/3]"; got != want {
+		t.Errorf("it asks for %s, and not %s", got, want)
 	}
 }

@@ -17,6 +17,7 @@ type Stage int
 // The stages, the most urgent first.
 const (
 	Tail     Stage = iota // the end of a term, and whatever else is not in a page: few phones hold it
+	Unlisted              // the essentials of the few pages that no volume lists, which may have any new patient's past
 	Opened                // what a chart that someone is waiting for needs
 	InUse                 // what the charts of patients in care are likely to need
 	Older                 // the rest of the history
@@ -24,6 +25,9 @@ const (
 	Pictures              // the rest of those, which nothing else waits for
 	Spare                 // symbols of blocks that the phones within reach cannot decode
 )
+
+// BeforeLists reports whether the apps' first list needs a stage, which therefore comes beside the backlog and not after it.
+func (s Stage) BeforeLists() bool { return s <= Unlisted }
 
 // With no snapshot, the essentials of the charts in use are taken to reach so many times as far back as their other bodies.
 const essentialsReach = 24
@@ -139,7 +143,7 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		return
 	}
 	offered := supplyOf(p.holders, wanted)
-	spared := p.library.Spared()
+	spared, unlisted := p.library.Spared(), p.library.Unlisted()
 	recent := p.library.Recent()
 	var withLarge []event.Span
 	var last, age int64 // the newest stamp, and how much older the page in hand is at least
@@ -166,6 +170,9 @@ func (p *Planner) Survey(extent event.Spans, holders []*Holder) {
 		}
 		if awaited.Has(run.Whole) {
 			bodies.stage = Opened
+		}
+		if unlisted.Overlaps(piece) {
+			first.stage = Unlisted
 		}
 		if !offered.any.Paged.Covers(piece) && !offered.coded.Covers(piece) {
 			if offered.coded.Overlaps(piece) {

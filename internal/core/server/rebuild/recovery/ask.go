@@ -51,7 +51,7 @@ func (o helpers) Free(p *planner.Holder) bool {
 
 // Wants reports whether there may be anything of a kind to ask for.
 func (f *Fetcher) Wants(kind transfer.Kind) bool {
-	return !f.Planner.Idle() && (kind != transfer.Tail || f.Planner.Stage() == planner.Tail)
+	return !f.Planner.Idle() && (kind != transfer.Tail || f.Planner.Stage().BeforeLists())
 }
 
 // Next is the piece to ask for in an opening. Until most phones have reported, or the server has stopped listening for

@@ -14,6 +14,7 @@ type Hints interface {
 	Awaited(page event.Span) run.Parts
 	Recent() int64
 	Spared() event.Spans
+	Unlisted() event.Spans
 }
 
 // library is what the server has, as the planner sees it.

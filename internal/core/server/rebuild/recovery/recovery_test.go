@@ -18,6 +18,7 @@ type noHints struct{}
 func (noHints) Awaited(event.Span) run.Parts { return 0 }
 func (noHints) Recent() int64                { return 0 }
 func (noHints) Spared() event.Spans          { return nil }
+func (noHints) Unlisted() event.Spans        { return nil }
 
 type allFree struct{}
 
