@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/relay/stretchstore"
@@ -21,7 +22,7 @@ const (
 
 	retryProofEvery = 10 * time.Second
 
-	// A holder sends its whole list at each change, and takes several batches a second while a server is slow. So after a
+	// A holder takes several batches a second while a server is slow, and that reviews its whole list at each change. So after a
 	// list with more than shortListing ranges, the next waits this long for each.
 	shortListing   = 32
 	relistPerRange = 5 * time.Millisecond
@@ -52,7 +53,10 @@ func (p *Phone) reportCarried(now clock.Now) {
 		l.relistAt = now.Mono + min(time.Duration(ranges)*relistPerRange, longestRelist)
 	}
 	if l.carriedTold != 0 || len(p.carried.IDs()) > 0 { // a phone that has sent no list is taken to carry nothing
-		p.send(p.carried.Listing())
+		list := *p.carried.Listing()
+		list.IDs, list.Spread = slices.Clone(list.IDs), slices.Clone(list.Spread) // the store goes on changing its own
+		p.send(list.ShortenedAfter(l.carriedList))
+		l.carriedList = list
 	}
 	l.carriedTold = p.carried.Version()
 }

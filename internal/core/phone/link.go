@@ -57,6 +57,7 @@ type link struct {
 	fromPeers    roster.Vector      // the records that other phones have brought, and that the server may lack
 	peersTerm    event.Term         // the highest term when they last brought any
 	carriedTold  int                // the version of the carried writes that the server was last told of, or zero
+	carriedList  wire.Carrying      // the whole of what it was told
 	relistAt     time.Duration      // it is not told again before then
 	release      release
 	carriedKeys  []stretch.Key  // of the locked ones, as the server has opened them

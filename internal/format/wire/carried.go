@@ -51,6 +51,34 @@ type Carrying struct {
 	Since event.Term
 	// Locks is the keys of the stretches that it has locked.
 	Locks []stretch.SealedKey
+	// OnlyChanges says that IDs and Spread have only what the phone has gained or lost since its last list on this connection.
+	OnlyChanges bool
+}
+
+// ShortenedAfter gives a whole list with OnlyChanges, if that is shorter. The last list must be whole too.
+func (m Carrying) ShortenedAfter(last Carrying) *Carrying {
+	changes := m.toggled(last)
+	if len(changes.IDs)+len(changes.Spread) < len(m.IDs)+len(m.Spread) {
+		changes.OnlyChanges = true
+		return &changes
+	}
+	return &m
+}
+
+// WholeAfter undoes ShortenedAfter. The ranges must be valid.
+func (m Carrying) WholeAfter(last Carrying) Carrying {
+	if m.OnlyChanges {
+		m = m.toggled(last)
+		m.OnlyChanges = false
+	}
+	return m
+}
+
+// toggled has the ids that are in just one of two lists.
+func (m Carrying) toggled(other Carrying) Carrying {
+	m.IDs = m.IDs.Minus(other.IDs).Union(other.IDs.Minus(m.IDs))
+	m.Spread = m.Spread.Minus(other.Spread).Union(other.Spread.Minus(m.Spread))
+	return m
 }
 
 // AskCarried asks for the first stretches that have any of some writes. The answer is a transfer of one Carried.

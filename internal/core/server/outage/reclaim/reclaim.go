@@ -40,10 +40,14 @@ const (
 	holderPatience = 30 * time.Second
 )
 
+var errImpossibleList = errors.New("an impossible list of carried writes")
+
 // Books are what one server knows of all that is carried.
 type Books struct {
 	clock   *sitetime.Clock
 	history *history.History
+
+	lists clients.Notes[*clients.Session, wire.Carrying] // the last on each connection, made whole
 
 	holders  []*holder // those that carry anything, in order of their first lists
 	stale    bool      // a list has come since the last Review
@@ -113,10 +117,15 @@ func (b *Books) find(client *clients.Client) *holder {
 
 // Listed takes a phone's word on all that it carries. A phone is late if the rebuild is over, and the site then does not
 // wait for it.
-func (b *Books) Listed(c *clients.Session, list *wire.Carrying, late bool) error {
-	if !list.IDs.Valid() || !list.Spread.Valid() || !list.Rivals.Valid() || max(len(list.IDs), len(list.Spread), len(list.Rivals)) > wire.MaxCarriedRanges ||
-		len(list.Locks) > wire.MaxLocks || c.Client.Mirror != nil {
-		return errors.New("an impossible list of carried writes")
+func (b *Books) Listed(c *clients.Session, m *wire.Carrying, late bool) error {
+	if !possible(m) || c.Client.Mirror != nil {
+		return errImpossibleList
+	}
+	last := b.lists.Of(c)
+	*last = m.WholeAfter(*last)
+	list := new(*last)
+	if !possible(list) {
+		return errImpossibleList
 	}
 	first := list.IDs
 	if list.IDs = first.Union(list.Spread); len(list.IDs) == 0 {
@@ -138,6 +147,11 @@ func (b *Books) Listed(c *clients.Session, list *wire.Carrying, late bool) error
 	c.Client.Owes = h.owes(b.lacked(list.IDs))
 	b.stale, b.indexed = true, false
 	return nil
+}
+
+func possible(list *wire.Carrying) bool {
+	valid := list.IDs.Valid() && list.Spread.Valid() && list.Rivals.Valid()
+	return valid && max(len(list.IDs), len(list.Spread), len(list.Rivals)) <= wire.MaxCarriedRanges && len(list.Locks) <= wire.MaxLocks
 }
 
 // Reported follows a phone's first report in a term. A phone that has sent no list ahead of that carries nothing.
