@@ -21,7 +21,7 @@
 //   - With no snapshot, as after an import, a server's first list of the charts in use reads every chart, and apps say that
 //     they have not checked until then. A snapshot from 0.8.0 gives a list that says it is partial.
 //   - A list is borrowed only if it has 128 lines, and a phone on a fast link has it. One that follows does not vouch for a patient
-//     who has been registered since, until the directory has come and shows whether they were here before. A patient who was only
+//     who has been registered since, until the directory's volumes show that they were not here before, or their past has come. A patient who was only
 //     perhaps back is not listed for another ward that has since given them care. Nor is one whose care after a discharge was
 //     dated before it, by a phone that had not heard of it and whose clock was over ten minutes slow with no sign of that.
 //     It can also lack a ward that only older records name, such as the last ward of a patient who is back with no ward, in one
