@@ -13,5 +13,5 @@
 //     the chart, is not open and in reach; or if the awake phones cannot name every record that was stamped.
 //
 // A record counts once it is on the app's chart, which leaves out folding and drawing. The app says what it files, and
-// every chart is also read in full at the start, and again before the site is called ready.
+// every chart is also read in full at the start, and again, a few phones at a time, before the site is called ready.
 package bedside

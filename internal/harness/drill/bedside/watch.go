@@ -21,6 +21,8 @@ const (
 	SlackS = 8
 	// doubtsAsked is how many patients a phone is asked about at each look, in turn. All at once would starve the apps.
 	doubtsAsked = 6
+	// auditsAtOnce is how many phones' charts are read in full at one look. All at once would stall the apps for seconds.
+	auditsAtOnce = 8
 	// lookers is how many phones are looked at side by side. Most of a look is waiting for the app's lock.
 	lookers = 64
 )
@@ -75,12 +77,14 @@ type spell struct {
 
 func (s *spell) awaitsAudit(t float64) bool { return !s.audited && t >= s.since+logbook.SteadyS }
 
-func (s *spell) note(t float64, wrong, open int, audit bool) {
+// note is given the oldest of the judged phones' full readings.
+func (s *spell) note(t float64, wrong, open int, allReadAt float64) {
 	if wrong*100 > open {
 		*s = spell{since: logbook.Never}
 		return
 	}
-	s.since, s.audited = min(s.since, t), s.audited || audit && s.awaitsAudit(t)
+	s.since = min(s.since, t)
+	s.audited = s.audited || s.awaitsAudit(allReadAt)
 }
 
 func (s *spell) began() float64 {
@@ -170,17 +174,15 @@ func (w *Watch) ReadCharts(ctx context.Context, t float64) {
 // Look judges the screens at time t.
 func (w *Watch) Look(ctx context.Context, t float64) {
 	w.takeCare(t - LagS)
-	w.mu.Lock()
-	audit := w.ready.awaitsAudit(t) || w.back.awaitsAudit(t)
-	w.mu.Unlock()
 	view := w.survey(t)
+	audits := w.nextAudits(t)
 	look := Look{Sorts: map[string]int{}, Faults: map[int]string{}}
 	var counting sync.Mutex
 	judge := func(_ context.Context, p *watched) error {
 		if t < p.heardAt {
 			return nil
 		}
-		fault, grave := view.fault(p, audit)
+		fault, grave := view.fault(p, slices.Contains(audits, p))
 		counting.Lock()
 		defer counting.Unlock()
 		look.Open++
@@ -198,18 +200,37 @@ func (w *Watch) Look(ctx context.Context, t float64) {
 		return nil
 	}
 	if wake.Each(ctx, w.phones, lookers, judge) == nil {
-		w.note(t, look, audit)
+		w.note(t, look)
 	}
 }
 
-func (w *Watch) note(t float64, look Look, audit bool) {
+// nextAudits gives a few of the judged phones that have not been read in full since a spell became long enough.
+func (w *Watch) nextAudits(t float64) (audits []*watched) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range w.phones {
+		awaits := func(s spell) bool { return s.awaitsAudit(t) && !s.awaitsAudit(p.readAt) }
+		if t >= p.heardAt && len(audits) < auditsAtOnce && (awaits(w.ready) || awaits(w.back)) {
+			audits = append(audits, p)
+		}
+	}
+	return audits
+}
+
+func (w *Watch) note(t float64, look Look) {
+	allReadAt := t
+	for _, p := range w.phones {
+		if t >= p.heardAt {
+			allReadAt = min(allReadAt, p.readAt)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.last, w.lastLook = look, t
 	if look.Open > 0 {
-		w.ready.note(t, look.Wrong, look.Open, audit)
+		w.ready.note(t, look.Wrong, look.Open, allReadAt)
 		if !w.back.audited {
-			w.back.note(t, look.Grave, look.Open, audit)
+			w.back.note(t, look.Grave, look.Open, allReadAt)
 		}
 		w.lastOpen = t
 	}
