@@ -127,6 +127,14 @@ func TestCareIsReadyOnlyOnceAPlantedFaultHasEnded(t *testing.T) {
 			s.show(allergy, 51, s.phones...)
 			return at(5, func() { delete(s.phones[1].records, allergy) })
 		}},
+		"the last two of a hundred phones drop an allergy": {100, never, never, func(s *site) func(float64) {
+			allergy := s.write(ana, 50, "allergy", `{}`)
+			s.show(allergy, 51, s.phones...)
+			return at(5, func() {
+				delete(s.phones[98].records, allergy)
+				delete(s.phones[99].records, allergy)
+			})
+		}},
 		"a patient is not listed": {3, 7, 7, func(s *site) func(float64) {
 			return func(second float64) { s.phones[1].unlisted = second < 7 }
 		}},
