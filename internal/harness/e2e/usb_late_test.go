@@ -148,20 +148,31 @@ func TestRevokingALostServerLeavesItsLockedCopyUnread(t *testing.T) {
 	}
 }
 
+// stickAheadOfAPhone leaves a private copy with one more record than the folder "amal before" has. That phone knows the record's
+// term, and the copy has no later one to vouch for it. A server that pauses meanwhile spoils that, so another site is made.
+func stickAheadOfAPhone(t *testing.T) (_ *site, lost *server, last event.Position) {
+	for {
+		site, lost, phones := siteWithAPrivateCopy(t)
+		logged := len(lost.stderr.String())
+		phones[0].stop()
+		site.copyFolder("amal", "amal before")
+		amal := site.runPhone("amal")
+		write("safe", 1, amal)
+		lost.awaitStick("current", 31)
+		lost.destroy()
+		for _, p := range append(phones[1:], amal) {
+			p.kill()
+		}
+		known, last := positionOf(t, phones[0].told("safe")[phones[0].lines].Position), positionOf(t, amal.told("safe")[1].Position)
+		if known.Term == last.Term && !strings.Contains(lost.stderr.String()[logged:], "has stood still") {
+			return site, lost, last
+		}
+	}
+}
+
 func TestADamagedPrivateCopyIsReadAgainOncePhonesBringItsRoster(t *testing.T) {
 	t.Parallel()
-	site, lost, phones := siteWithAPrivateCopy(t)
-	phones[0].stop()
-	site.copyFolder("amal", "amal before")
-	amal := site.runPhone("amal")
-	write("safe", 1, amal)
-	lost.awaitStick("current", 31)
-	lost.destroy()
-	for _, p := range append(phones[1:], amal) {
-		p.kill()
-	}
-	var last event.Position
-	check(t, last.UnmarshalText([]byte(amal.told("safe")[1].Position)))
+	site, lost, last := stickAheadOfAPhone(t)
 	opening := append(encoding.BigEndian.AppendUint64([]byte("t"), uint64(last.Term)), 0, 0, 0, 0) // the key of its term's first piece
 	eachFile(t, site.path("stick"), func(path string, data []byte) {
 		if at := bytes.LastIndex(data, opening); at >= 0 && strings.HasSuffix(path, ".v1") {
