@@ -18,6 +18,8 @@ const (
 	MaxBatchBytes = 512 << 10
 	// MaxUnanswered is how many writes may await receipts before a phone stops sending unasked.
 	MaxUnanswered = 64
+	// MaxUnasked is how many writes it may send unasked in one batch.
+	MaxUnasked = 16
 )
 
 // Submit carries a phone's writes, oldest first. A few small ones go unasked; the rest wait for an AskOutbox.
@@ -27,6 +29,8 @@ type Submit struct {
 	Count         int
 	Index, Bodies []byte
 	More          bool // others wait behind these
+	// Posts makes posts of some writes of the last one's boot, which then need not be sent again. Only an unasked batch has any.
+	Posts []PostSignature
 }
 
 // NewSubmit packs events.
@@ -120,6 +124,7 @@ type Synced struct {
 	AsOf     int64    // the server's clock when the plan was made, in Unix milliseconds
 	Lean     bool     // it brought only shares, so what the phone can read is no newer than it was
 	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
+	Declined bool     // it was optional, and has brought nothing; no other field is set
 	// Checkpoint is the server's newest, unless the client has it.
 	Checkpoint *checkpoint.Issue
 }
