@@ -138,7 +138,7 @@ func TestReadsSayWhatARebuildLacks(t *testing.T) {
 	s.write(0, line("P-1", "drug_dose", `{}`))
 	s.write(1, line("P-2", "register", `{"name":"Ben"}`))
 	before := s.do(request{path: v1 + "charts/patient/P-2"})
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].Close()
 	for _, p := range s.phones[1:] {
 		p.SetAwake(false)

@@ -17,7 +17,7 @@ func TestAnExportFillsAHoleInItsOwnSite(t *testing.T) {
 	s.write(0, line("P-1", "drug_dose", `{}`))
 	s.write(1, line("P-2", "note", `{}`))
 	export := s.do(request{path: v1 + "export"}).Body.Bytes()
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].Close()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")

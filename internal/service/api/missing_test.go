@@ -14,7 +14,7 @@ func TestTheListOfWhatIsMissingHasEachPatientOnce(t *testing.T) {
 	s.write(0, line("P-1", "note", `{}`), line("p1", "drug_dose", `{}`), line("P-2", "note", `{}`), line("T-9", "note", `{}`))
 	s.write(1, line("P-1", "register", `{"name":"Amina","bed":"1"}`), line("P-2", "register", `{"name":"Omar","bed":"2"}`),
 		`{"type":"patient","key":"T-9","also":[{"type":"patient","key":"P-2"}],"kind":"merge","body":{"into":"P-2"}}`)
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].Close()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
@@ -35,7 +35,7 @@ func TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft(t *testing.T) {
 		line("P-3", "note", `{}`), line("P-4", "move", `{"ward":"B"}`), line("P-5", "note", `{}`),
 		line("P-7", "note", `{}`), line("p7", "correction", `{}`))
 	s.write(1, line("P-6", "note", `{}`)) // whose receipt brings the index of all that
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].Close()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")

@@ -18,7 +18,7 @@ func TestARowsStandingIsThatOfTheRecordsThatItWasFoldedFrom(t *testing.T) {
 	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
 	s.write(0, line("P-1", "allergy", `{"substance":"latex"}`))
 	s.write(1, line("P-1", "register", `{"name":"Amina"}`))
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].SetAwake(false)
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")

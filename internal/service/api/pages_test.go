@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -36,6 +37,27 @@ func (s *site) replaceWithout(lost event.Spans) {
 		})
 	}
 	s.replace()
+}
+
+// stopWithIndexOnSecondPhone is for a test that goes on without the first phone. The second has the index of the first's writes,
+// which came with its own later receipt. A receipt brings none from an earlier term, so after a pause it is given those here.
+func (s *site) stopWithIndexOnSecondPhone() {
+	paused := !s.inOneTerm()
+	if s.stop(); !paused {
+		return
+	}
+	var indexes []run.Run
+	s.phones[0].Do(func(p *phone.Phone, _ clock.Now) {
+		for _, it := range p.RunStore().Items() {
+			indexes = append(indexes, must(p.RunStore().Read(it)).Only(run.Index))
+		}
+	})
+	s.phones[1].Do(func(p *phone.Phone, _ clock.Now) {
+		for _, index := range indexes {
+			_, _, err := p.RunStore().Add(index)
+			check(err)
+		}
+	})
 }
 
 // proveEarlierTerms gives the phones a checkpoint, if a pause has put the history in several terms. A lost page is otherwise

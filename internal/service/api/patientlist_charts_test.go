@@ -35,7 +35,7 @@ func TestAListWritesNothingForAChartThatTheServerCannotVouchFor(t *testing.T) {
 	s := newSite(t, 3, server.Config{NoCustody: true, SyncPeriod: time.Hour})
 	s.write(0, line("P-1", "discharge", `{"outcome":"died"}`))
 	s.write(1, line("P-2", "note", `{}`))
-	s.stop()
+	s.stopWithIndexOnSecondPhone()
 	s.phones[0].Close()
 	s.replace()
 	s.awaitHeard(fields{"state": "gaps"}, "phone-0")
