@@ -51,7 +51,7 @@ test("order sets, critical limits and the bar of buttons", async (t) => {
   await phone.button(/^Due: morphine/).waitFor();
   await assertFits(phone.page, "bedside-dose");
   await phone.press(/^Due: morphine/);
-  await phone.press("Record");
+  await phone.submit();
   await eventually(() => assert.ok(site.events().some(({ body }) => body.drug === "morphine" && body.order)));
 
   await phone.record("Lab or X-ray", { Heart: true });

@@ -293,7 +293,7 @@ test("charts and papers", async (t) => {
       await a.fill({ Drug: "morphine", "Amount, with its unit": "5 mg" });
       await a.page.locator("#screen summary").click();
       await a.page.locator("[name=by]").fill("Bea Okoro");
-      await a.press("Record");
+      await a.submit();
       const signed = /Bea Okoro · recorded by Amina · no PIN/;
       await reads(signed);
       await a.press("Summary");

@@ -5,11 +5,14 @@ import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { cameraFile, openProfile, phoneScreen } from "./browser.js";
 import { NativeApp, nativeHost } from "./native-app.js";
+import { eventually } from "./site.js";
 /** @import { Page } from "playwright-core" */
 /** @import { Site } from "./site.js" */
 
 const pin = "2580";
 const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
+/** What a form says when it has had no answer from its server. */
+const noAnswer = /not been able to check|could not check whether|may lack records of this unit|Ask before you give it/;
 
 /** Keeps the app from locking itself while a slow run is busy with other phones. A test that moves its clock still locks it. */
 const stayInUse = `setInterval(() => dispatchEvent(new Event("keydown")), 120_000)`;
@@ -37,6 +40,10 @@ export class Phone {
   errors = [];
   /** Its engine, if that is outside the browser. @type {NativeApp | undefined} */
   native;
+  /** The site that it was made for. @type {Site | undefined} */
+  site;
+  /** How long that site's log was when a form last waited for its server. */
+  #logged = 0;
 
   /**
    * @param {string} home The profile's folder.
@@ -66,6 +73,7 @@ export class Phone {
       userAgent: options.userAgent,
     });
     const phone = new Phone(home, await browser.newPage());
+    phone.site = site;
     if (nativeHost) phone.native = await new NativeApp(join(home, "engine"), options).start();
     else if (options.budget) reportQuota(phone.page, 2 * options.budget);
     return phone;
@@ -194,9 +202,32 @@ export class Phone {
   async record(form, fields, warning) {
     await this.press(form);
     await this.fill(fields);
-    await this.press("Record");
+    await this.submit();
     if (warning) await this.sees(warning).then(() => this.goOn());
     await this.page.locator("#screen form").waitFor({ state: "detached" }).catch(this.#explain);
+  }
+
+  /**
+   * Presses Record, and waits until the form has been checked with a server that was running, if there is one.
+   *
+   * A form rightly warns when its server stands still. Only if the server has itself logged that is the warning set aside,
+   * unanswered, and the form checked afresh. Any other warning stays for the test to judge.
+   */
+  async submit() {
+    await this.press("Record");
+    await this.#checked();
+    if (!this.site || (await this.page.locator("footer .finding", { hasText: noAnswer }).count()) === 0) return;
+    if (!(await this.site.hasStoodStill(this.#logged))) return;
+    this.#logged = this.site.log.length;
+    const online = `import("/app/engine.js").then(({ call }) => call("status")).then(({ online }) => online)`;
+    await eventually(async () => assert.ok(await this.page.evaluate(online), "it has not found its server again"));
+    await this.page.locator("#screen form > div").dispatchEvent("input", { bubbles: false }); // as after any change
+    await this.submit();
+  }
+
+  /** Waits until the open form has been recorded, or has stopped at what its check found. */
+  #checked() {
+    return this.page.locator("#screen form > [inert]").waitFor({ state: "detached" }).catch(this.#explain);
   }
 
   /**
@@ -214,7 +245,7 @@ export class Phone {
       for (const text of shown) read.add(text);
       if (atFirst > 0) await footer.getByRole("textbox").fill(reason);
       await this.press(await footer.getByRole("button").innerText());
-      await this.page.locator("#screen form > [inert]").waitFor({ state: "detached" }).catch(this.#explain);
+      await this.#checked();
       shown = await findings.allTextContents();
       assert.ok((await dangers.count()) <= atFirst, `a danger is new: ${shown.join(" ")}`);
     }

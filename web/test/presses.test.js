@@ -127,7 +127,8 @@ test("hurried presses", async (t) => {
 
   await t.test("one that waits for room cannot be thrown away, and says that it will be recorded", async () => {
     await storage.fill();
-    await fillDose("metronidazole");
+    await phone.press("Note"); // a dose would first stop at a warning, if its server were slow to answer
+    await phone.fill({ Note: "Waited for room" });
     await phone.press("Record");
     await phone.sees("NOT recorded yet");
     await phone.press("Back");
@@ -136,7 +137,8 @@ test("hurried presses", async (t) => {
     await phone.sees("It will then be recorded");
     await storage.free();
     await page.getByText("NOT recorded yet").waitFor({ state: "detached" });
-    assert.deepEqual(await given(), ["metronidazole"]);
+    assert.deepEqual(await given(), []);
+    assert.equal(site.events().filter(({ body }) => body.text === "Waited for room").length, 1);
   });
 
   await t.test(

@@ -26,7 +26,7 @@ const scheduled = (drug, dose) => ({ Drug: drug, IV: true, Scheduled: true, [amo
  * @param {Phone} phone
  */
 async function submit(phone) {
-  await phone.press("Record");
+  await phone.submit();
   const findings = phone.page.locator("footer :is(.finding, .problem)");
   await findings.or(phone.page.locator("#screen:not(:has(form))")).first().waitFor();
   const shown = await findings.evaluateAll((all) => all.map((one) => `${one.classList[1]}: ${one.textContent}`));

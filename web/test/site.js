@@ -1,6 +1,6 @@
 // Runs a real site for a test: the built binary, with its own folder, kit and port.
 import assert from "node:assert/strict";
-import { execFileSync, spawn, spawnSync } from "node:child_process";
+import { execFile, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { get, request } from "node:https";
@@ -10,6 +10,7 @@ import { buffer, json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { reserveAddress } from "./port.js";
 import { watch } from "./programs.js";
 
@@ -53,6 +54,8 @@ export class Site {
   log = "";
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #server;
+  /** Where that server's part of the log begins. */
+  #logBegins = 0;
 
   /**
    * Makes a site, and starts its first server.
@@ -101,6 +104,7 @@ export class Site {
     let own = "";
     const server = watch(spawn(this.binary, args), () => own);
     this.#server = server;
+    this.#logBegins = this.log.length;
     for (const stream of [server.stdout, server.stderr]) {
       stream.on("data", (text) => {
         own += text;
@@ -147,6 +151,16 @@ export class Site {
    */
   rig(settings) {
     this.#server?.stdin?.write(JSON.stringify(settings));
+  }
+
+  /**
+   * Whether the running server has logged that it stood still. If it is standing still now, it is waited for.
+   * @param {number} logged How much of the log is to be left out.
+   */
+  async hasStoodStill(logged) {
+    if (this.#server?.exitCode !== null || this.#server.killed) return false;
+    await promisify(execFile)(this.binary, ["status", "--data", this.data]);
+    return this.log.includes("the server has stood still", Math.max(logged, this.#logBegins));
   }
 
   /** Kills the server outright. */
