@@ -115,7 +115,7 @@ func (a *App) notice(engine phone.Status) {
 		a.pace.heard = time.Now()
 		a.version++
 	}
-	if engine.SyncDeclined && !a.wantsWholeSite() { // a sync that fell due is not followed by another
+	if a.keepsToWard(engine) { // a sync that fell due is not followed by another
 		a.pace.heard = time.Time{}
 	}
 	if !a.engineSaysRebuilding(engine) {

@@ -20,6 +20,11 @@ func (a *App) wantWholeSite() {
 
 func (a *App) wantsWholeSite() bool { return time.Since(a.pace.siteWanted) < otherWardsKept }
 
+// keepsToWard reports whether other wards' charts are left to the syncs that fall due.
+func (a *App) keepsToWard(engine phone.Status) bool {
+	return engine.SyncDeclined && !a.wantsWholeSite()
+}
+
 // syncOnScreen asks for an open app's sync.
 func (a *App) syncOnScreen(engine phone.Status) {
 	if engine.SyncDeclined && a.wantsWholeSite() {
