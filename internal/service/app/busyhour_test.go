@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/service/english"
 )
 
@@ -72,6 +73,7 @@ func TestInABusyHourOnlyALargeSitesFollowersSyncEveryFewSeconds(t *testing.T) {
 					}
 				}
 				if want > 0 {
+					s.wantNoChartsSent()
 					s.wantToFindAnotherWardsPatient(resting[0])
 					useAll(4*time.Minute, s.open...)
 					if n := len(s.resting()); n > 0 {
@@ -91,5 +93,15 @@ func (s busySite) wantToFindAnotherWardsPatient(a offline) {
 	s.rush(time.Second)
 	if found := ask[Found](a, "find", `"Zainab"`); len(found.Matches) != 1 || found.Lacks != "" {
 		s.t.Errorf("a second later it finds %d patients, and says %q", len(found.Matches), english.Of(found.Lacks))
+	}
+}
+
+// wantNoChartsSent goes on past a sync that falls due. Other wards' summaries would cost as much as the syncs that are declined.
+func (s busySite) wantNoChartsSent() {
+	s.forgetSent()
+	for range 6 {
+		if s.rush(time.Minute); s.bytesSent(&wire.Charts{}) > 0 {
+			s.t.Fatalf("%d bytes of charts were sent", s.bytesSent(&wire.Charts{}))
+		}
 	}
 }

@@ -23,11 +23,11 @@ func chartsIn(m wire.Message) []wire.Chart {
 func TestAnOpenedChartIsSentOnlyTheStampsOfItsPosts(t *testing.T) {
 	for name, story := range map[string]struct {
 		missesOne, dropsOne bool
-		doses               int // that cross the air
+		least, most         int // doses that cross the air
 	}{
 		"it had every post":                      {},
-		"it missed one":                          {missesOne: true, doses: 1},
-		"it drops one while it awaits an answer": {dropsOne: true, doses: 1},
+		"it missed one":                          {missesOne: true, least: 1, most: 2},                 // the board may ask for it too
+		"it drops one while it awaits an answer": {dropsOne: true, least: 1, most: 3 * dosesInBacklog}, // that answer is of no use
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -72,8 +72,8 @@ func TestAnOpenedChartIsSentOnlyTheStampsOfItsPosts(t *testing.T) {
 				if !slices.EqualFunc(got, want, same) {
 					t.Errorf("its chart has %d records, which are not the server's %d", len(got), len(want))
 				}
-				if w.delay(nil); doses != story.doses {
-					t.Errorf("it was sent %d doses whole, not %d", doses, story.doses)
+				if w.delay(nil); doses < story.least || doses > story.most {
+					t.Errorf("it was sent %d doses whole, not from %d to %d", doses, story.least, story.most)
 				}
 			})
 		})

@@ -26,8 +26,8 @@ func (a *App) keepsToWard(engine phone.Status) bool {
 }
 
 // syncOnScreen asks for an open app's sync.
-func (a *App) syncOnScreen(engine phone.Status) {
-	if engine.SyncDeclined && a.wantsWholeSite() {
+func (a *App) syncOnScreen() {
+	if a.wantsWholeSite() {
 		a.host.SyncNow()
 	} else {
 		a.host.Do((*phone.Phone).Follow)

@@ -216,7 +216,7 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 		a.askForList(period * 3 / 4)
 	}
 	if on.Visible {
-		a.syncOnScreen(engine)
+		a.syncOnScreen()
 		a.version++ // what a screen says of time is due for a look too
 	}
 }
