@@ -16,6 +16,8 @@ const (
 	// patience is how long a check waits for what it lacks, before it says that it lacks it.
 	patience  = 3 * time.Second
 	lookAgain = 50 * time.Millisecond
+	// A check that waits only for its relay's word is still tried this often, since a silence may be noticed meanwhile.
+	tryAgain = 400 * time.Millisecond
 	// longestLook is the most that one try counts for. While the phone stands still no answer can reach it, so that is no silence.
 	longestLook = 500 * time.Millisecond
 )
@@ -36,6 +38,7 @@ type check struct {
 	waiting bool           // its next try may know more
 
 	confirmation confirmation
+	awaitsRelay  bool // it cannot end before that has got further, unless some doubt arises
 }
 
 // checked tries a check until it lacks nothing that is on its way, or its patience is gone.
@@ -53,9 +56,12 @@ func checked[In, Out any](a *App, try func(*check, In) (Out, error)) func(In) (O
 			if err != nil || !c.waiting || waited >= patience {
 				return out, err
 			}
-			if c.unread {
+			switch {
+			case c.unread:
 				time.Sleep(time.Millisecond) // for the engine
-			} else {
+			case c.awaitsRelay:
+				c.awaitRelay(min(tryAgain, patience-waited))
+			default:
 				time.Sleep(lookAgain)
 			}
 		}
@@ -70,7 +76,7 @@ func (c *check) once(try func() error) error {
 	}
 	c.unread = !c.chartsErased && c.fileFor(time.Now().Add(stint), slices.Concat(c.open.entities, c.charts))
 	c.filePosts()
-	c.waiting = false
+	c.waiting, c.awaitsRelay = false, false
 	return try()
 }
 

@@ -103,6 +103,23 @@ func (c *check) askRelay(about Scope, who clinic.Summary) {
 		c.fetchBeds(about.Ward)
 	}
 	c.waiting = c.waiting || f.InReach && !f.fetched
+	c.awaitsRelay = f.InReach && !f.Relayed
+}
+
+// awaitRelay waits for up to some time, until the check's Confirm has got further. That costs far less than a try.
+func (c *check) awaitRelay(longest time.Duration) {
+	f := &c.confirmation
+	for began, same := time.Now(), true; same && time.Since(began) < longest; {
+		time.Sleep(lookAgain)
+		host := c.Host()
+		if host == nil {
+			return
+		}
+		host.Do(func(p *phone.Phone, now clock.Now) {
+			got := p.Confirm(now, f.asked)
+			same = got.ByServer == f.ByServer && got.Relayed == f.Relayed && len(got.Awaited) == len(f.Awaited) && len(got.Answers) == len(f.Answers)
+		})
+	}
 }
 
 // askHub is askRelay for a check that needs only a hub's word on some charts, having no server.
@@ -170,7 +187,7 @@ func (c *check) lacksListed(charts []event.Entity) bool {
 	return slices.ContainsFunc(c.unfiled(listed, charts), func(id event.ID) bool { return !c.shutOut(id) })
 }
 
-// unfiled gives those of some writes that are on none of some charts. It puts each chart in order only once: in a long
+// unfiled gives those of some writes that are on none of some charts. It reads each chart only once: in a long
 // outage, colleagues name hundreds of a busy chart's writes.
 func (a *App) unfiled(ids []event.ID, charts []event.Entity) []event.ID {
 	if len(ids) == 0 {
@@ -178,7 +195,7 @@ func (a *App) unfiled(ids []event.ID, charts []event.Entity) []event.ID {
 	}
 	filed := map[event.ID]bool{}
 	for _, chart := range charts {
-		for _, e := range a.files().History(chart) {
+		for _, e := range a.files().Unordered(chart) {
 			filed[e.ID] = filed[e.ID] || e.Body != nil
 		}
 	}
@@ -206,6 +223,7 @@ func (c *check) doubtOfColleagues(dose *record.Record, who clinic.Summary) phras
 	}
 	unanswered, lacksListed := c.unanswered(engine), c.lacksListed(who.Chains)
 	c.waiting = c.waiting || len(unanswered) > 0 || lacksListed
+	c.awaitsRelay = c.awaitsRelay || len(unanswered) > 0
 	switch {
 	case len(unanswered) > 0:
 		return phrase.Join(" ", c.nameUnheard(unanswered), mayHaveGiven)

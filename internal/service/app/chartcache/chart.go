@@ -25,13 +25,23 @@ func (c *Cache) History(entity event.Entity) []event.Entry {
 	return c.arranged(entity, slices.Clone(c.stamps(entity)))
 }
 
-// arranged makes a history of some of a chart's stamps, in the same slice.
-func (c *Cache) arranged(entity event.Entity, stamps []event.Entry) []event.Entry {
+// Unordered gives the entries of History, with their second stamps, in no order. That is far less work.
+func (c *Cache) Unordered(entity event.Entity) []event.Entry {
+	return c.inHistory(entity, slices.Clone(c.stamps(entity)))
+}
+
+// inHistory keeps those of a chart's stamps that its history has, in the same slice.
+func (c *Cache) inHistory(entity event.Entity, stamps []event.Entry) []event.Entry {
 	accounted := c.Card(entity).Tally.Held
-	entries := slices.DeleteFunc(c.withoutEndedOrders(entity, stamps), func(e event.Entry) bool {
+	return slices.DeleteFunc(c.withoutEndedOrders(entity, stamps), func(e event.Entry) bool {
 		// An entry that an index named is not missing if the server has since left it out as old.
 		return c.void.Has(e.Position) || e.Body == nil && accounted.Has(census.Number(&e, entity))
 	})
+}
+
+// arranged makes a history of some of a chart's stamps, in the same slice.
+func (c *Cache) arranged(entity event.Entity, stamps []event.Entry) []event.Entry {
+	entries := c.inHistory(entity, stamps)
 	stamped := len(entries)
 	for stamped > 0 && entries[stamped-1].Position.Seq == 0 {
 		stamped--
