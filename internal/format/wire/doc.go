@@ -6,7 +6,8 @@
 //
 // [Decode] checks only a message's shape. Whether it is in turn, and whether it is true, is for the receiver to judge.
 //
-// A long Proof, Roster, Welcome, Report or Plan has a zero byte and then its array deflated. A roster vector is a set of
+// A long Proof, Roster, Welcome, Report or Plan has a zero byte and then its array deflated. Between phones, a short message may have
+// a byte of 1 and then its array as a [Packer] packs it. A roster vector is a set of
 // spans, which are records 1 to n of each term. Holdings are five sets of spans: the index, the essential bodies, all bodies,
 // slices, and those of them that are in pages. Parts use the bits that package run gives, with 32 for a slice and 64 for a
 // page. A seal is named by the first 8 bytes of its signature.

@@ -33,6 +33,7 @@ func (d *device) changeNetwork(line) {
 
 // A peerEnd is one phone's end of a link to another.
 type peerEnd struct {
+	sent   wire.Packer // reads what this end sends
 	client *client
 	number mesh.Link
 	other  *peerEnd
@@ -153,8 +154,12 @@ func (e *peerEnd) receive(data []byte) {
 	c.fed()
 }
 
-// send puts a message on the link, as a faulty hub would change it if the sender is one.
+// send puts a message on the link, as a faulty hub would change it if the sender is one. It goes unpacked, so that
+// one can be changed or lost without harm to the next.
 func (e *peerEnd) send(data []byte) {
+	if wire.IsPacked(data) {
+		data = wire.Encode(must(e.sent.Decode(data)))
+	}
 	faults := e.client.radio
 	if faults.swallows+faults.lies+faults.garbled == 0 {
 		e.out.send(data)

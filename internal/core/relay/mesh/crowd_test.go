@@ -63,6 +63,7 @@ type linkEnd struct {
 	other   *linkEnd
 	closed  bool
 	dialled bool
+	sent    wire.Packer // reads what this end sends
 }
 
 // newCrowd gives every ninth phone a slow radio.
@@ -195,7 +196,7 @@ func (c *crowd) drain(p *crowdPhone) {
 	if p.lost {
 		return
 	}
-	out, copied := p.Drain(c.clock(), Situation{Served: c.served || p.served, Routine: c.served})
+	out, copied := p.Mesh.Drain(c.clock(), Situation{Served: c.served || p.served, Routine: c.served})
 	p.sought = p.sought || out.SeekServer
 	for _, r := range copied {
 		for counter := r.From; counter <= r.To; counter++ {
@@ -210,7 +211,7 @@ func (c *crowd) drain(p *crowdPhone) {
 		c.connect(p, dial.Link, c.phones[must(strconv.Atoi(dial.Addresses[0]))])
 	}
 	for _, send := range out.Send {
-		message := must(wire.Decode(send.Data))
+		message := must(p.ends[send.Link].sent.Decode(send.Data))
 		kind := fmt.Sprintf("%T", message)
 		c.sent[kind], c.bytes[kind] = c.sent[kind]+1, c.bytes[kind]+len(send.Data)
 		if batch, ok := message.(*wire.Posts); ok && p.ends[send.Link].dialled && len(p.hub.members) == 1 {

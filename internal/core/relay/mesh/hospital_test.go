@@ -242,7 +242,7 @@ func TestABusyHospitalsOutageFitsTheChannel(t *testing.T) {
 	t.Parallel()
 	h := newHospital(180, 60, 20, false)
 	h.play(10 * time.Second)
-	if r := h.read(10 * time.Second); r.air > 0.75 || max(r.copied, r.seen, r.forms) > promised {
+	if r := h.read(10 * time.Second); r.air > 0.68 || max(r.copied, r.seen, r.forms) > promised {
 		t.Errorf("it went %+v", r)
 	}
 }

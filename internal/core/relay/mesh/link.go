@@ -51,6 +51,7 @@ type link struct {
 	spokeAt   time.Duration // by Mesh.running, when the peer last sent anything
 	twin      *link         // the other end, if the link is from this phone to its own hub
 
+	in, out      wire.Packer
 	binding      []byte
 	mine, theirs *wire.PeerHello
 	proof        *wire.PeerProof
@@ -131,7 +132,10 @@ func (m *Mesh) receive(l *link, data []byte) error {
 	if !l.allow(m.now, len(data)) {
 		return errFlood
 	}
-	message, err := wire.Decode(data)
+	if l.peer == 0 && wire.IsPacked(data) { // a stranger is given no memory
+		return errOutOfTurn
+	}
+	message, err := l.in.Decode(data)
 	if err != nil {
 		return err
 	}
@@ -257,8 +261,16 @@ func (m *Mesh) send(l *link, message wire.Message) {
 	if l.twin != nil {
 		m.looped = append(m.looped, loopedMessage{l.twin, message})
 	} else {
-		m.out.Send = append(m.out.Send, Send{Link: l.number, Data: wire.Encode(message)})
+		m.out.Send = append(m.out.Send, Send{Link: l.number, Data: m.encode(l, message)})
 	}
+}
+
+// encode packs a message only in a crowd. Elsewhere the air is not worth the processor's time.
+func (m *Mesh) encode(l *link, message wire.Message) []byte {
+	if m.inCrowd() {
+		return l.out.Encode(message)
+	}
+	return wire.Encode(message)
 }
 
 // deliverLooped reports whether there were any messages between the phone and its own hub.

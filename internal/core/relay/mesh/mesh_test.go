@@ -31,6 +31,7 @@ func must[T any](v T, err error) T {
 // A bench is a hub with an empty outbox, and the keys of the phones on its roster. The last of those is revoked.
 type bench struct {
 	*Mesh
+	packers map[Link]*wire.Packer // these read what it sends
 	time    clock.Now
 	secrets []trust.Secret
 	record  func(roster.Change)
@@ -58,12 +59,25 @@ func newBench() *bench {
 	}
 	record(roster.Change{Revoke: idOf(b.secrets[3])})
 	b.Mesh = New(Config{Site: server.Site, Secret: b.secrets[0], Roster: members, Table: heard.New(server.Site, members), Store: disk, Carried: stretchstore.Open(disk), Phone: b, Random: random})
+	b.packers = map[Link]*wire.Packer{}
 	b.Listening([]string{"here"}, false)
 	b.SetEnabled(b.time, true)
 	return b
 }
 
 func idOf(s trust.Secret) event.PhoneID { return roster.IDOf(s.Key()) }
+
+// Drain unpacks what the phone sends, so that a test may read any of it.
+func (b *bench) Drain(now clock.Now, s Situation) (Output, stretch.Ranges) {
+	out, copied := b.Mesh.Drain(now, s)
+	for i, send := range out.Send {
+		if b.packers[send.Link] == nil {
+			b.packers[send.Link] = &wire.Packer{}
+		}
+		out.Send[i].Data = wire.Encode(must(b.packers[send.Link].Decode(send.Data)))
+	}
+	return out, copied
+}
 
 // say sends messages, lets a moment pass, and returns the answers and whether the link is still open.
 func (b *bench) say(l Link, messages ...wire.Message) (answers []wire.Message, open bool) {

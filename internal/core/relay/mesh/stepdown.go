@@ -24,13 +24,20 @@ func (m *Mesh) considerSteppingDown() {
 		spell *= neverAmpleFactor
 	}
 	switch _, better := m.countHubs(); {
-	case h.air.lag <= slowAnswer:
+	case !m.answersSlowly():
 		h.air.slowSince = 0
 	case h.air.slowSince == 0, better > 0: // members use the best hub, so any other is not what fills the channel
 		h.air.slowSince = m.running
 	case m.running-h.air.slowSince > spell && len(h.members) >= crowdSize && !m.self.Slow && m.known.steppedDown < maxStepDowns:
 		m.self.Slow, h.crew.tellAt = true, 0
 	}
+}
+
+// answersSlowly reports whether the hub's holders are slow. They may be less so only because the live view has given way
+// to them, which on a channel that once had room is as bad a sign.
+func (m *Mesh) answersSlowly() bool {
+	air := &m.hub.air
+	return air.lag > slowAnswer || air.lag > slowAnswer/3 && air.ampleAnswers >= manyAnswers && m.view.Narrowed()
 }
 
 // leaveSlowHub leaves a hub that was taken for a fast one, and now says that it is slow. Handshakes crawl until its members
