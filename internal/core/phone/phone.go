@@ -138,6 +138,7 @@ type Phone struct {
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	keptAt     time.Duration // what fenceHeard was when the phone was last sent copies to keep, or zero
 	schedule   schedule
+	following  following
 	pruning    pruning
 	ceiling    ceiling
 	purging    purging
@@ -297,6 +298,9 @@ func (p *Phone) Drain(now clock.Now) Output {
 		p.reportKit()
 		p.submit(now)
 		p.sendAccesses()
+		if l.echo.asked {
+			p.returnEcho(now)
+		}
 		if len(p.out.Send) > 0 {
 			p.acknowledge()
 			p.returnEcho(now)
