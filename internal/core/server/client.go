@@ -74,6 +74,7 @@ func (s *Server) onReport(c *session, m *wire.Report) error {
 	h.Unreadable = m.Unreadable
 	if m.Synced {
 		s.upkeep.syncer.Ended(c)
+		s.writes.replicator.SyncEnded(c)
 	}
 	if m.Recovered {
 		h.Retry(true)

@@ -67,6 +67,24 @@ func TestEveryWriteSpreads(t *testing.T) {
 	}
 }
 
+// On a small site, receipts can give every ward the index of a write whose body is on three phones.
+func TestAWriteThatEveryWardHasOnlyNamedIsStillSpread(t *testing.T) {
+	t.Parallel()
+	const story = `site phones=7 wards=6 native=0 powered=0 sync=10m
+wait 5s
+write 1-5 n=3
+wait 3s
+write 1-5
+wait 3s
+write 1-5
+wait 3s
+server_dies A disk=destroyed
+writes_spread 0`
+	if _, err := sim.Begin(story, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Too few of this phone's ward are at work for their shares to return the day's pages, so it keeps those whole, whatever its own rule.
 func TestAPhoneWithAScopeAndAnAgeRevealsNoMoreThanADay(t *testing.T) {
 	t.Parallel()

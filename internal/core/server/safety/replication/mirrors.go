@@ -51,4 +51,7 @@ func (r *Replicator) CallMirrors() {
 }
 
 // SyncAsked notes that a client has asked for a sync, which will bring all that it was called for.
-func (r *Replicator) SyncAsked(c *clients.Session) { r.keepers.Of(c).called = false }
+func (r *Replicator) SyncAsked(c *clients.Session) {
+	r.keepers.Of(c).called = false
+	r.keepers.Of(c).syncing = r.history.Extent.OfTerm(r.history.Term())
+}

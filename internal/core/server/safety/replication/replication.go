@@ -92,6 +92,7 @@ type keeper struct {
 	batches  []batch      // the indexes and the copies of unsafe entries, by when they were sent
 
 	toldAnchored event.Spans // by its syncs
+	syncing      event.Spans // the open term, as it was when the phone last asked for one
 	called       bool        // a mirror has been told to sync, and has yet to ask
 
 	rest      time.Duration // how long it was left alone when it last declined a copy

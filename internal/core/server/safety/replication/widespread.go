@@ -22,6 +22,21 @@ type widespread struct {
 	to    event.Position
 	dueAt time.Duration
 	began time.Duration // when it was first worked out
+	// synced is the term's entries as they were when each phone asked for its last sync that ended.
+	synced clients.Notes[*clients.Client, event.Spans]
+}
+
+// SyncEnded takes a client's word that it has had the sync that it asked for.
+func (r *Replicator) SyncEnded(c *clients.Session) {
+	if syncing := r.keepers.Of(c).syncing; len(syncing) > 0 {
+		*r.widespread.synced.Of(c.Client) = syncing
+	}
+}
+
+// reach is how far a phone has the open term, whole or as its syncs left it. The index that comes with a receipt has no bodies.
+func (r *Replicator) reach(h *clients.Client) uint32 {
+	bySyncs := h.Holdings.Index.Intersect(*r.widespread.synced.Of(h))
+	return spread.SyncedTo(bySyncs.Union(h.Holdings.Whole).OfTerm(r.history.Term())).Seq
 }
 
 // Widespread is the position up to which syncs have put the open term on enough phones, in every ward, to outlive a raid.
@@ -40,7 +55,7 @@ func (r *Replicator) Widespread() event.Position {
 	inWard := map[string]uint32{}
 	for _, h := range r.clients.All {
 		if h.Keeps() && h.Contact > r.clock.Present()-awaitedFor.Milliseconds() {
-			reach, ward := spread.SyncedTo(h.Holdings.Index.OfTerm(term)).Seq, wardOf(h)
+			reach, ward := r.reach(h), wardOf(h)
 			reaches, inWard[ward] = append(reaches, reach), max(inWard[ward], reach)
 		}
 	}
