@@ -22,13 +22,14 @@ A scratch build logged each of those messages as a phone got it. The list has 8,
 | Under an early list, or while notes are waiting, a phone that has posts gets an outline. | 2,900 bytes become 550, and 650 for the blood, which a server does not post. |
 | An outline names a chart by its line, its entries as "the last so many", and an author by three bytes. | About 10 bytes a chart and 7 an author. Before, a whole outage's outline took 17 kB. |
 | Charts with up to six records of care between them share one sum. | A unit of blood has one or two, so it costs about 3 bytes. |
+| A phone names up to 1,024 charts that differ, and not 128, before it asks for the whole ward's care. | One missed post now puts up to six charts in question, and the whole care of a long outage is 145 kB. |
 | An early list offers only the last four stretches of the old pages. | Up to 1,400 bytes a list. |
 | Changes name only the lines that have begun or ceased to be gathered. | Nothing is paid for a line that stays as it was. |
 | Changes count a line's gains in the old server's term too. | 84 to 254 lines of the first list, at 12 bytes each, are not sent again. |
 | The first list also brings the news that the last server had named and not sent. | One or two round trips before the screen is right. |
 | The first ordinary list follows from whichever of a phone's two lists is nearer. | A sequel already has the outage's new lines, which were being sent a second time. Not timed. |
 
-Together, but for the last row, with 240 s of outage and one run each on 8 cores:
+Together, but for the rows on naming charts and on the first ordinary list, with 240 s of outage and one run each on 8 cores:
 
 | Until settled | Before | After |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ import (
 
 // onAskNews always answers a phone that waits for each answer before it asks again.
 func (s *Server) onAskNews(c *session, m *wire.AskNews) error {
-	if m.Detail > wire.Everything || len(m.Charts) > wire.MaxChartsAsked {
+	if m.Detail > wire.Everything || len(m.Charts) > wire.MaxChartsNamed {
 		return fmt.Errorf("a request for news in detail %d, of %d charts", m.Detail, len(m.Charts))
 	}
 	lane := delivery.Completing

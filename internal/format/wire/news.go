@@ -43,6 +43,9 @@ type AskNews struct {
 	List census.Edition
 }
 
+// MaxChartsNamed is the most Charts in one AskNews.
+const MaxChartsNamed = 1024
+
 // Following asks, in an AskList, for news of the positions that the new list has gained.
 type Following struct {
 	_                 struct{} `cbor:",toarray"`

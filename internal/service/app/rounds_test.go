@@ -1,6 +1,7 @@
 package app
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -105,4 +106,20 @@ func TestWhileNotesWaitAMissedPostIsNoticedAndFetched(t *testing.T) {
 			t.Fatal("it is still in doubt")
 		}
 	})
+}
+
+func TestAnAppAsksForItsWardsWholeCareOnlyIfMostChartsDiffer(t *testing.T) {
+	const outlined = 800
+	outline := wire.Outline{Groups: []wire.OutlineGroup{{Charts: make([]wire.ChartOutline, outlined)}}}
+	for differing, named := range map[int]int{1: 1, 300: 300, 500: 0} {
+		var charts []event.Entity
+		for i := range differing {
+			charts = append(charts, unit(fmt.Sprint(i)))
+		}
+		var n wardNews
+		n.noteDiffering(charts, outline, event.Spans{{Term: 1, From: 1, To: 9}})
+		if got := len(n.chartsToName()); got != named {
+			t.Errorf("with %d that differ, it names %d", differing, got)
+		}
+	}
 }

@@ -30,6 +30,7 @@ type wardNews struct {
 	// An outline of these positions has shown that some charts lack care.
 	outlined  event.Spans
 	differing []event.Entity
+	compared  int // how many charts it had
 
 	askedBy *census.List // that the last urgent request named
 
@@ -55,14 +56,26 @@ func (n *wardNews) lacksCare(among event.Spans) bool {
 }
 
 // noteDiffering adds the charts that an outline of some positions has shown to lack care.
-func (n *wardNews) noteDiffering(charts []event.Entity, at event.Spans) {
+func (n *wardNews) noteDiffering(charts []event.Entity, outline wire.Outline, at event.Spans) {
+	if len(charts) == 0 {
+		return
+	}
 	if len(n.outlined) == 0 {
-		n.differing = nil
+		n.differing, n.compared = nil, 0
 	}
-	if len(charts) > 0 {
-		n.outlined = n.outlined.Union(at)
-		n.differing = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(n.differing, charts)), census.CompareEntities))
+	n.outlined = n.outlined.Union(at)
+	n.differing = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(n.differing, charts)), census.CompareEntities))
+	for _, group := range outline.Groups {
+		n.compared += len(group.Charts)
 	}
+}
+
+// chartsToName is those that differ, unless they are most of the ward's. Its whole care is coded once for all who ask.
+func (n *wardNews) chartsToName() []event.Entity {
+	if 2*len(n.differing) >= n.compared || len(n.differing) > wire.MaxChartsNamed {
+		return nil
+	}
+	return n.differing
 }
 
 // unread takes out what syncs have brought, unless that is only scraps. The server codes one answer for all who ask alike.
@@ -120,11 +133,7 @@ func (a *App) hasPosts() bool { return len(a.files().Posted()) > 0 }
 func (a *App) askForCare() *wire.AskNews {
 	n := &a.wardNews
 	if len(n.outlined) > 0 {
-		ask := &wire.AskNews{Of: n.outlined, Detail: wire.CareOnly, Urgent: true}
-		if 2*len(n.differing) < min(len(a.listedHere()), 2*wire.MaxChartsAsked) {
-			ask.Charts = n.differing
-		}
-		return ask
+		return &wire.AskNews{Of: n.outlined, Detail: wire.CareOnly, Charts: n.chartsToName(), Urgent: true}
 	}
 	ask := &wire.AskNews{Of: n.care, Urgent: true}
 	if a.pace.current() { // the next sync brings what the newest list names
@@ -147,7 +156,7 @@ func (a *App) takeNews(answer *wire.News, list *census.List) {
 	switch answer.Detail {
 	case wire.OutlineOnly:
 		if n.rest = n.rest.Union(wanted); whole {
-			n.noteDiffering(files.Compare(outline), answer.Of)
+			n.noteDiffering(files.Compare(outline), outline, answer.Of)
 		}
 	case wire.CareOnly:
 		if whole {
