@@ -26,6 +26,17 @@ Each row has those above it.
 
 The second and last rows are counted from the messages' sizes, and the rest are runs. The longest waits did not change: 1.3 s for a record to be seen, 1.27 s for a form, and 0.2 s for a write to be safe.
 
+At full size, after 240 s of outage, one run of each build on eight cores:
+
+| Until settled | Before | After |
+| --- | --- | --- |
+| Calls a second; bytes in each | 109; 54 | 73; 4 |
+| Batches of posts that go up, a second | 57 | 6 |
+| Points for writes, posts, calls, echoes and receipts | 39 | 36 |
+| Settled, s | 90.6 | 94.6 |
+
+**By itself it did not make the rebuild quicker.** The drill shares a turn's airtime among its messages, so posts now pay for part of the turns of lists and charts, and 36 overstates them.
+
 **An echo is as good as an answer.** An answer lists the phone's writes on the chart that have no stamp. An echo says that the phone has sent every write, and dates that by the server's clock, never too late.
 Once those are stamped the list would be empty. So a form is still answered only by what a phone said after the form asked. A phone with a backlog cannot echo, and gets the calls in full.
 
