@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/core/server/known/history/historytest"
+	"lifeboat/internal/core/server/reading/report"
 	"lifeboat/internal/format/census"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
@@ -25,7 +28,7 @@ func TestInARebuildAChartBringsItsCareAndNewestNotesAndLeavesThePhoneBehindOnThe
 	whole, have := census.TallyOf(patient, entries), census.TallyOf(patient, entries[:had])
 	for _, want := range []int{(all-had)/10 + newestInRebuild, 0} { // an open chart is asked for again and again
 		out := wire.Chart{Entity: patient, Early: true}
-		abridgeEarly(&out, Chart{Entries: entries}, slices.Repeat([]bool{true}, all), have, clinic.Care{})
+		abridgeEarly(&out, Chart{Entries: entries}, slices.Repeat([]bool{true}, all), wire.AskChart{Have: have}, clinic.Care{})
 		sent, err := out.Entries()
 		if err != nil || len(sent) != want {
 			t.Fatalf("%d entries are sent, not %d: %v", len(sent), want, err)
@@ -36,5 +39,20 @@ func TestInARebuildAChartBringsItsCareAndNewestNotesAndLeavesThePhoneBehindOnThe
 		if !slices.Equal(out.Stands, whole.Held) {
 			t.Errorf("it vouches for the care of %v", out.Stands)
 		}
+	}
+}
+
+func TestInARebuildAChartThatIsAllPostsBringsOnlyItsNewestNotes(t *testing.T) {
+	h := historytest.New(t, "ann")
+	entries := h.Stamp(100)[2:] // the first have yet to come back
+	h.Hold(h.Seal(entries, run.Whole))
+	source := Source{History: h.History, Site: report.Standing{State: report.Rebuilding}, Care: clinic.Care{}}
+	posts := wire.MarksOf([]event.Entry{{Event: entries[len(entries)-1].Event}})
+	answer, err := source.Answer(wire.AskChart{Entity: entries[0].Entities[0], Recent: 1024, Unstamped: posts})()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sent, err := answer.Entries(); err != nil || len(sent) != newestInRebuild-1 || answer.Coded == nil {
+		t.Errorf("%d entries are sent whole, or they are only deflated: %v", len(sent), err)
 	}
 }

@@ -52,6 +52,7 @@ func newSite(random *rand.Rand, positions int) *testSite {
 	s.Reader = func(span event.Span) (func() ([]event.Entry, error), bool) {
 		return func() ([]event.Entry, error) { s.reads++; return ledger.Between(s.entries, span), nil }, true
 	}
+	s.Theirs = s.List
 	return s
 }
 
@@ -63,7 +64,7 @@ func (s *testSite) fetch(t *testing.T, d *Desk, ask wire.AskNews) (canonical []b
 			t.Fatal(err)
 		}
 		answer := decoded.(*wire.News)
-		outline, err := answer.UnpackOutline()
+		outline, err := answer.UnpackOutline(s.Theirs)
 		if err != nil || len(answer.Of) == 0 {
 			t.Fatalf("an answer of %v: %v", answer.Of, err)
 		}
@@ -96,7 +97,7 @@ func TestAWardIsSentJustItsEntriesAndAnOutlineCountsNoOtherCare(t *testing.T) {
 			if ours, all = append(ours, e), e.Append(all); e.Kind == "note" {
 				continue
 			}
-			if care, marks = e.Append(care), marks+wire.CareMark(&e.Event); e.Entities[0] == patient(1) {
+			if care, marks = e.Append(care), marks+wire.CareMark(&e.Event, e.Entities[0]); e.Entities[0] == patient(1) {
 				careOfOne = e.Append(careOfOne)
 			}
 		}
@@ -115,12 +116,15 @@ func TestAWardIsSentJustItsEntriesAndAnOutlineCountsNoOtherCare(t *testing.T) {
 		_, outlines := s.fetch(t, d, wire.AskNews{Of: of})
 		counted := 0
 		for _, outline := range outlines {
-			for _, o := range outline.Charts {
-				marks, counted = marks-o.Care, counted+o.Numbers.Len()
+			for _, group := range outline.Groups {
+				marks -= group.Care
+				for _, o := range group.Charts {
+					counted += o.Numbers.Len()
+				}
 			}
 		}
 		for _, e := range s.entries {
-			named := slices.ContainsFunc(outlines, func(o wire.Outline) bool { return o.Writes.Has(e.ID) })
+			named := slices.ContainsFunc(outlines, func(o wire.Outline) bool { return o.Writes.Has(wire.ShortID(e.ID)) })
 			isCare := e.Kind != "note" && slices.ContainsFunc(ours, func(other event.Entry) bool { return other.ID == e.ID })
 			if named && !of.Has(e.Position) || isCare && !named {
 				t.Fatalf("seed %d: the write at %v is named: %v", seed, e.Position, named)
@@ -148,5 +152,54 @@ func TestAPartIsReadOnceForAWardAndThenForgotten(t *testing.T) {
 	}
 	if len(d.parts) > partsKept {
 		t.Errorf("%d parts are kept", len(d.parts))
+	}
+}
+
+func TestChartsWithLittleCareShareASum(t *testing.T) {
+	charts := outliner{}
+	for n, records := range []int{0, 1, 2, 0, 3, 40, 1} {
+		*charts.of(patient(n)) = chartSum{records: records, sum: uint64(records)}
+	}
+	var got []string
+	for _, group := range charts.groups() {
+		got = append(got, fmt.Sprint(len(group.Charts), " with ", group.Care))
+	}
+	if want := []string{"2 with 0", "3 with 6", "1 with 40", "1 with 1"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAListBringsNewsOnlyIfThatIsShort(t *testing.T) {
+	const positions = wire.FewPositions + 2*pageSize
+	s := newSite(rand.New(rand.NewPCG(1, 0)), positions)
+	upTo := func(last uint32) event.Spans { return event.Spans{{Term: term, From: 1, To: last}} }
+	const none = wire.Everything + 1
+	for name, c := range map[string]struct {
+		had   event.Spans
+		wish  wire.Following
+		early bool
+		want  wire.Detail
+	}{
+		"an ordinary day":          {had: upTo(positions - 9), wish: wire.Following{Posted: true}, want: wire.Everything},
+		"an early list":            {had: upTo(positions - 9), wish: wire.Following{Posted: true}, early: true, want: wire.OutlineOnly},
+		"notes are waiting":        {had: upTo(positions - 9), wish: wire.Following{Posted: true, CareFirst: true}, want: wire.OutlineOnly},
+		"no posts":                 {had: upTo(positions - 9), early: true, want: wire.CareOnly},
+		"a backlog":                {had: upTo(9), wish: wire.Following{Posted: true}, early: true, want: wire.OutlineOnly},
+		"a backlog, and no posts":  {had: upTo(9), early: true, want: none},
+		"a long absence":           {had: upTo(9), wish: wire.Following{Posted: true}, want: none},
+		"a list that is not known": {wish: wire.Following{Posted: true}, early: true, want: none},
+		"nothing new":              {had: upTo(positions), want: none},
+		"only what was pending":    {had: upTo(positions), wish: wire.Following{Also: upTo(9)}, want: wire.Everything},
+	} {
+		if s.List.Limits = nil; c.early {
+			s.List.Limits = &census.Limits{}
+		}
+		got := none
+		if follow := new(Desk).Follow(0, s.Source, "A", c.had, c.wish); follow != nil {
+			got = follow().Detail
+		}
+		if got != c.want {
+			t.Errorf("%s: the detail is %d, want %d", name, got, c.want)
+		}
 	}
 }
