@@ -1,0 +1,49 @@
+# In a busy hour, only a few phones follow the tail
+
+## The problem
+
+Each open app asked to sync every 4 s, and so for every write of the site: once loose, at about 45 bytes, and again in its page. At 60 writes a second and 180 apps, one in nine of them slow, that is about half of the air, beside all else.
+
+`ridgeback-wifi` with 120 s of routine, in place of 10, shows what is steady. A point is a hundredth of the air.
+
+| In routine | The first 10 s | 120 s |
+| --- | --- | --- |
+| Air in use | 93 to 96 | 97 |
+| Runs: syncs, receipts and copies | 20 to 22 | 13 |
+| News | 6 | 19 |
+| Batches of charts, and their requests | 6 to 7 | 11 |
+
+**The large syncs are the drill's start**, when every app asks for the tail at once. After that syncs are starved: 30 ended in 120 s. So each app asks for its ward's news as well. Whenever a sync did end, its app fetched other wards' summaries, which the next sync would have brought.
+After a rebuild every phone's shares went before any phone's pages, and no run reached `spread_s`.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| Sync less often | Each write still crosses to each phone. Only a phone that waits for the page saves the loose copy. |
+| Every app keeps to the period in a busy hour | The cheapest. But a raid could then lose all since the last page, which is about five minutes. |
+| The app decides, from its lists | It cannot know who else follows, and would fetch the tail once as it opens. |
+| Build the page from the loose entries, on the phone | It saves the page, which is the smaller part, and takes a cheap phone seconds. |
+| **The server lets 24 fast phones follow, shared among the wards, and declines the others** | Chosen. As many hold each write with no server. By the sizes above they take about 5 points. |
+
+After an outage, one follower of each ward is sent its pages before any other sync starts. That is about 13 MB, against 66 for everybody's shares.
+An app asks for other wards' summaries only once its syncs have reached its list.
+
+## What it gains
+
+These are single runs on machines of 8 cores, some with starved apps, so they show little more than the direction.
+
+- **`spread_s` came at 144 s**, in a build that also had other changes.
+- **Routine air did not fall by this change alone.** It stayed at 96 to 100, since the starved syncs had been getting only what was left. News, posts and writes fill the channel by themselves.
+- The last rule, on summaries, came after those runs. Only a test shows it. Before it, batches of charts still took 6 to 13 points, and in a smaller site in simulated time most of their bytes were summaries.
+
+## What it costs
+
+A declined app's summaries of other wards can be ten minutes old, and a slow phone's older. Find, the overview, a worklist and another ward's beds insist on syncs while they are in use, and the first three say that they are behind until one comes.
+If the server is lost meanwhile, a patient who then comes from another ward has doses in doubt. Starved syncs had the same effect.
+
+## Wrong guesses, and what is open
+
+- **That declining the syncs would free the air that they seemed to take.** That figure was of the drill's first seconds.
+- **That an app which is not yet declined has no reason to fetch summaries.** It does so after any sync that was long, or left out the tail.
+- In the rebuild after 120 s of routine, batches of charts took 11.7 points, against 5.5 before. Older summaries may be the cause. It was not traced.
