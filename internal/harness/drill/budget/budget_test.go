@@ -1,9 +1,8 @@
 package budget
 
 import (
+	"cmp"
 	"flag"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,27 +15,46 @@ import (
 var (
 	scenarioFile = flag.String("budget.scenario", "../../../../bench/scenarios/ridgeback-wifi.json", "the `file` that gives the phones, the load and the channel")
 	seed         = flag.Uint64("budget.seed", 1, "the `seed` of the workload")
-	settling     = flag.Duration("budget.settle", 30*time.Second, "how long the site works before it is measured")
-	measured     = flag.Duration("budget.measure", 20*time.Second, "how long it is measured, with a server and then without")
 )
 
-// points is the air that each kind of message has taken, in hundredths of what there was.
-type points map[string]float64
+const (
+	settling = 20 * time.Second
+	measured = 20 * time.Second
+)
 
-func (s *site) measure(t *testing.T, what string) (total float64) {
+// A budget is the points that each kind of message may take, both ways together. A point is a hundredth of the air.
+type budget map[string]float64
+
+// anyOther is for each kind that a budget does not name.
+const anyOther = 2.5
+
+// Each has about a third more than it takes. Which messages share a turn changes from run to run.
+var (
+	withServer = budget{"List": 23, "Posts": 13, "Runs": 10.5, "Echo": 6.5, "Submit": 5.5, "Safe": 3.5, "AskCharts": 4, "Chart": 3, "News": 4}
+	withNone   = budget{"Posts": 35, "Called": 11, "Offer": 8, "Replies": 6, "Calls": 4.5, "Forwards": 4.5, "Watch": 4, "(link)": 8, "Holding": 3, "Crew": 3.5}
+)
+
+// measure gives the points that all traffic takes. Only that total counts long transfers, which are paced to use what the rest leave.
+func (s *site) measure(t *testing.T, when string, shares budget) (total float64) {
+	time.Sleep(settling)
 	before, airtime := s.meter.Since(nil), s.channel.Counters().Airtime
-	time.Sleep(*measured)
-	taken := points{}
+	time.Sleep(measured)
+	taken := budget{}
 	for _, row := range s.meter.Since(before) {
-		taken[strings.TrimPrefix(row.Kind, "Chunk of ")] += 100 * row.AirS / measured.Seconds()
-		if row.AirS > measured.Seconds()/500 {
-			t.Logf("%s: %4.1f %s %s, %d kB in %d", what, 100*row.AirS/measured.Seconds(), row.Kind, row.Way, row.Bytes/1000, row.Messages)
+		points := 100 * row.AirS / measured.Seconds()
+		if !strings.HasPrefix(row.Kind, "Chunk") {
+			taken[row.Kind] += points
+		}
+		if points > 0.2 {
+			t.Logf("%s: %4.1f %s %s, %d kB in %d", when, points, row.Kind, row.Way, row.Bytes/1000, row.Messages)
 		}
 	}
-	_ = slices.Sorted(maps.Keys(taken))
-	total = 100 * (s.channel.Counters().Airtime - airtime).Seconds() / measured.Seconds()
-	t.Logf("%s: %4.1f in all", what, total)
-	return total
+	for kind, points := range taken {
+		if share := cmp.Or(shares[kind], anyOther); points > share {
+			t.Errorf("%s, %s takes %.1f points of the air, and its share is %.1f", when, kind, points, share)
+		}
+	}
+	return 100 * (s.channel.Counters().Airtime - airtime).Seconds() / measured.Seconds()
 }
 
 func TestSteadyTrafficKeepsToItsShareOfTheAir(t *testing.T) {
@@ -44,13 +62,14 @@ func TestSteadyTrafficKeepsToItsShareOfTheAir(t *testing.T) {
 	check(t, err)
 	sc.Seed, sc.Events, sc.HistoryHours = *seed, 3000, 2
 	past := prepare(t, sc)
+	var served, alone float64
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, sc, past)
-		time.Sleep(*settling)
-		withServer := s.measure(t, "with a server")
+		served = s.measure(t, "with a server", withServer)
 		s.killServer()
-		time.Sleep(15 * time.Second)
-		without := s.measure(t, "with none")
-		knownbug.Expect(t, "P13", withServer < 40 && without < 60, "the air is %.0f%% full with a server, and %.0f%% with none", withServer, without)
+		alone = s.measure(t, "with none", withNone)
+	})
+	t.Run("in all", func(t *testing.T) {
+		knownbug.Expect(t, "P13", served < 40 && alone < 60, "the air is %.0f%% full with a server, and %.0f%% with none", served, alone)
 	})
 }

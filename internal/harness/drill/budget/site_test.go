@@ -46,6 +46,10 @@ func prepare(t *testing.T, s *scenario.Scenario) *history.Site {
 	return past
 }
 
+// quietStart is given to the phones' first syncs and the choice of hubs, and again to the apps' first lists. A real site has
+// those behind it long before its busy hour.
+const quietStart = 30 * time.Second
+
 // A site is at work, in a synctest bubble.
 type site struct {
 	*history.Site
@@ -75,8 +79,11 @@ func open(t *testing.T, sc *scenario.Scenario, past *history.Site) *site {
 		time.Sleep(time.Minute) // for goroutines that wait on a timer
 	})
 	s.startServer(ctx, t)
-	s.startPhones(ctx, t)
-	s.chores.Go(func() { s.write(ctx) })
+	s.startPhones(t)
+	time.Sleep(quietStart)
+	s.openApps(ctx)
+	time.Sleep(quietStart)
+	s.chores.Go(func() { s.write(ctx, s.clock.T()) })
 	return s
 }
 
@@ -105,8 +112,8 @@ func (s *site) killServer() {
 	s.stopServer()
 }
 
-func (s *site) startPhones(ctx context.Context, t *testing.T) {
-	pages, reader, views := handset.NewPages(), handset.NewReader(), live.Shortcuts{Check: handset.SharedChecks()}
+func (s *site) startPhones(t *testing.T) {
+	pages, views := handset.NewPages(), live.Shortcuts{Check: handset.SharedChecks()}
 	for n := range s.scenario.Phones.Count {
 		station := s.channel.AddStation(s.scenario.SlowMbitS(0, n))
 		peers := handset.Peers{Dial: s.metered(link.Dialer{Connect: station.DialStation, Once: true}, chatter.ToPhone, chatter.FromPhone), Shortcuts: views}
@@ -121,6 +128,12 @@ func (s *site) startPhones(ctx context.Context, t *testing.T) {
 		check(t, p.Boot(nil))
 		s.phones = append(s.phones, p)
 		check(t, p.StartListening())
+	}
+}
+
+func (s *site) openApps(ctx context.Context) {
+	reader := handset.NewReader()
+	for n, p := range s.phones {
 		p.Install(handset.Installation{Charts: s.Charts[workload.WardName(s.scenario.Ward(n))], Reader: reader, Decode: reader.Decode})
 		s.chores.Go(func() { giveTurns(ctx, p, 4*time.Second*time.Duration(n)/time.Duration(s.scenario.Phones.Count)) })
 	}
@@ -147,11 +160,12 @@ func giveTurns(ctx context.Context, p *handset.Handset, rest time.Duration) {
 	}
 }
 
-func (s *site) write(ctx context.Context) {
+func (s *site) write(ctx context.Context, from float64) {
 	for line := range workload.Generate(s.scenario.Workload()) {
 		if line.T < 0 {
 			continue
-		} else if !wake.After(ctx, drilltime.Seconds(line.T-s.clock.T())) {
+		}
+		if line.T += from; !wake.After(ctx, drilltime.Seconds(line.T-s.clock.T())) {
 			return
 		}
 		p := s.phones[line.Phone]
