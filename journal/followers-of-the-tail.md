@@ -27,7 +27,6 @@ After a rebuild every phone's shares went before any phone's pages, and no run r
 | **The server lets 24 fast phones follow, shared among the wards, and declines the others** | Chosen. As many hold each write with no server. By the sizes above they take about 5 points. |
 
 After an outage, one follower of each ward is sent its pages before any other sync starts. That is about 13 MB, against 66 for everybody's shares.
-An app asks for other wards' summaries only once its syncs have reached its list.
 
 ## What it gains
 
@@ -35,7 +34,7 @@ These are single runs on machines of 8 cores, some with starved apps, so they sh
 
 - **`spread_s` came at 144 s**, in a build that also had other changes.
 - **Routine air did not fall by this change alone.** It stayed at 96 to 100, since the starved syncs had been getting only what was left. News, posts and writes fill the channel by themselves.
-- The last rule, on summaries, came after those runs. Only a test shows it. Before it, batches of charts still took 6 to 13 points, and in a smaller site in simulated time most of their bytes were summaries.
+- Batches of charts still take 6 to 13 points, and most of their bytes are other wards' summaries. A rule that asked for those only once an app's syncs had reached its list was built, and not kept. While the calendar stood, the drill's apps never finished opening, and its gain had not been measured.
 
 ## What it costs
 
