@@ -151,6 +151,13 @@ func (o *Order) moveAway(entries []event.Entry) {
 // Arrange turns entries in position order into history, going by those entries alone. An entry with no body takes
 // that of its second stamp. It reuses the slice.
 func Arrange(entries []event.Entry) []event.Entry {
+	if plainlyInOrder(entries) {
+		return entries
+	}
+	return arrangeByIndex(entries)
+}
+
+func arrangeByIndex(entries []event.Entry) []event.Entry {
 	x := NewIndex()
 	bodies := map[event.ID][]byte{}
 	for i := range entries {
