@@ -44,6 +44,8 @@ type Card struct {
 	covered census.Tally
 	// served is the bytes of its tray that are a server's first answer, and so need no compacting. It is not stored either.
 	served int
+	// line is where the list last had it. It is only a hint, and is not stored. See lineOf.
+	line int
 }
 
 // doubt withdraws every claim that a card makes for its chart.

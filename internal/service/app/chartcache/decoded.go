@@ -1,7 +1,7 @@
 package chartcache
 
 import (
-	"slices"
+	"container/list"
 
 	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
@@ -16,34 +16,40 @@ const maxDecoded = 8192
 // decoded is the charts that were last read.
 type decoded struct {
 	charts  map[event.Entity]decodedChart
-	order   []event.Entity // the least recently read first
+	order   list.List // their entities, the least recently read first
 	entries int
 	more    int // see Shortcuts.MoreDecoded
 }
 
 type decodedChart struct {
 	entries []event.Entry
-	tray    int // how many of its tray's bytes are among them
+	tray    int           // how many of its tray's bytes are among them
+	place   *list.Element // in the order
 }
 
 func (d *decoded) put(entity event.Entity, chart decodedChart) {
-	d.drop(entity)
-	for len(d.order) > 0 && d.entries+len(chart.entries) > maxDecoded+d.more {
-		d.drop(d.order[0])
+	old, found := d.charts[entity]
+	if chart.place = old.place; found {
+		d.order.MoveToBack(chart.place)
+	} else {
+		chart.place = d.order.PushBack(entity)
 	}
 	if d.charts == nil {
 		d.charts = map[event.Entity]decodedChart{}
 	}
 	d.charts[entity] = chart
-	d.entries += len(chart.entries)
-	d.order = append(d.order, entity)
+	d.entries += len(chart.entries) - len(old.entries)
+	for d.order.Len() > 1 && d.entries > maxDecoded+d.more {
+		oldest, _ := d.order.Front().Value.(event.Entity)
+		d.drop(oldest)
+	}
 }
 
 func (d *decoded) drop(entity event.Entity) {
 	if chart, found := d.charts[entity]; found {
 		d.entries -= len(chart.entries)
 		delete(d.charts, entity)
-		d.order = slices.DeleteFunc(d.order, func(other event.Entity) bool { return other == entity })
+		d.order.Remove(chart.place)
 	}
 }
 
@@ -101,6 +107,17 @@ func (c *Cache) addToInventory(entity event.Entity, e *event.Entry) {
 			on.ids[e.ID] = true
 		}
 	}
+}
+
+// HasFiled reports whether any entry that was filed on a chart passes a test. If none does, none of History does either.
+func (c *Cache) HasFiled(entity event.Entity, test func(*event.Entry) bool) bool {
+	stamps := c.stamps(entity)
+	for i := range stamps {
+		if test(&stamps[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // forgetRead follows any change to a chart but a new entry.

@@ -24,8 +24,9 @@ func (c *Cache) Adopt(list *census.List, asOf int64, ward string, now int64) {
 	}
 	c.list = list
 	c.asOf = asOf
-	for _, line := range list.Lines {
+	for i, line := range list.Lines {
 		card := c.card(line.Entity, now)
+		card.line = i
 		card.Met = card.Met || len(line.Tally.Held)+len(line.Tally.Holes) > 0
 		if len(line.Wards) == 1 && card.Depth != Full {
 			card.Ward = line.Wards[0]
@@ -81,13 +82,21 @@ func (c *Cache) Behind(entity event.Entity) bool {
 	if c.Unreadable(entity) {
 		return true
 	}
-	if line, listed := c.list.Find(entity); listed {
+	if line, listed := c.lineOf(&card); listed {
 		return card.Tally.Lacks(line.Tally) > 0
 	}
 	if card.Vouched.Term == 0 || card.Depth == Unfollowed && card.Met {
 		return len(c.accounted()) > 0 // whatever was read of it may have been dropped
 	}
 	return len(after(c.accounted(), card.Vouched).Minus(c.read.Held.Whole)) > 0
+}
+
+// lineOf gives a card's line of the list. That seldom needs a search.
+func (c *Cache) lineOf(card *Card) (line census.Line, listed bool) {
+	if lines := c.list.Lines; card.line < len(lines) && lines[card.line].Entity == card.Entity {
+		return lines[card.line], true
+	}
+	return c.list.Find(card.Entity)
 }
 
 // MayHaveMissed reports whether the server may have had a patient, or a unit, of which the cache has no card.

@@ -78,7 +78,7 @@ func (c *Cache) LacksCare(entity event.Entity) bool {
 		return false
 	}
 	card := c.Card(entity)
-	line, listed := c.list.Find(entity)
+	line, listed := c.lineOf(&card)
 	switch {
 	case c.Unreadable(entity):
 		return true
