@@ -47,6 +47,8 @@ type board struct {
 	observed  map[event.Entity]event.Term     // of the last vital signs that came for a line
 	tied      map[event.Entity][]event.Entity // the chains of each chart of several that has been folded, on the board or not
 	scores    string                          // the site's table of early warning scores
+	// subscribed says that the same chains are in care as when the subscription was last worked out.
+	subscribed bool
 }
 
 // A line is a patient's or a unit's state, with only the alerts that are still open.
@@ -211,6 +213,24 @@ func (l line) chains() []event.Entity {
 	return l.Patient.Chains
 }
 
+// chainsInCare gives a patient's chains, unless they have left.
+func (l line) chainsInCare() []event.Entity {
+	if l.Patient == nil || !l.Patient.InCare() {
+		return nil
+	}
+	return append([]event.Entity{patient(l.Patient.Key)}, l.Patient.Chains...)
+}
+
+// set replaces a patient's line, or any with the zero line, which takes it off the board.
+func (b *board) set(entity event.Entity, l line) {
+	b.subscribed = b.subscribed && slices.Equal(b.Lines[entity].chainsInCare(), l.chainsInCare())
+	if l.Patient == nil {
+		delete(b.Lines, entity)
+	} else {
+		b.Lines[entity] = l
+	}
+}
+
 func (l line) patientChains() []event.Entity {
 	if l.Unit == nil {
 		return nil
@@ -331,14 +351,14 @@ func (b *board) putPatient(s clinic.Summary, ward string, files *chartcache.Cach
 	entity := patient(s.Key)
 	delete(b.stale, entity)
 	delete(b.later, entity)
-	delete(b.Lines, entity)
-	if s.MergedInto != "" {
-		return
+	var l line
+	if s.MergedInto == "" {
+		s.Alerts = openAlerts(s.Alerts)
+		if concerns(s, ward) {
+			l = line{Patient: &s, Alerts: s.Alerts, Given: unitsBehindAlerts(s, files)}
+		}
 	}
-	s.Alerts = openAlerts(s.Alerts)
-	if concerns(s, ward) {
-		b.Lines[entity] = line{Patient: &s, Alerts: s.Alerts, Given: unitsBehindAlerts(s, files)}
-	}
+	b.set(entity, l)
 }
 
 // unitsBehindAlerts gives the charts of the units of each transfusion that one of a patient's alerts names.
@@ -346,10 +366,16 @@ func unitsBehindAlerts(s clinic.Summary, files *chartcache.Cache) (units []event
 	if len(s.Alerts) == 0 {
 		return nil
 	}
+	isNamed := func(e *event.Entry) bool {
+		names := func(a record.Alert) bool { return slices.Contains(a.Events, e.ID) }
+		return record.KindOf(e.Kind) == record.KindTransfusion && slices.ContainsFunc(s.Alerts, names)
+	}
 	for _, chain := range s.Chains {
+		if !files.HasFiled(chain, isNamed) {
+			continue
+		}
 		for _, e := range files.ToFold(chain) {
-			names := func(a record.Alert) bool { return slices.Contains(a.Events, e.ID) }
-			if record.KindOf(e.Kind) != record.KindTransfusion || !slices.ContainsFunc(s.Alerts, names) {
+			if !isNamed(&e) {
 				continue
 			}
 			for _, key := range record.NewRecord(&e).Units() {

@@ -32,9 +32,23 @@ func (a *App) inTouch() (inTouch bool) {
 
 // keepSubscribed follows the board and the open chart.
 func (a *App) keepSubscribed(engine phone.Status) {
+	if a.pace.subscribed != a.version && serving(engine) && a.subscriptionStands() {
+		a.pace.subscribed = a.version
+	}
 	if a.pace.subscribed == 0 || a.pace.subscribed != a.version && !a.keepsSubscription() || a.subscription.served != serving(engine) {
 		a.subscribe()
 	}
+}
+
+// subscriptionStands reports whether, with a server, subscribe would find that nothing has changed. It does not go through the board.
+func (a *App) subscriptionStands() bool {
+	s := &a.subscription
+	return s.served && s.requests == a.takesRequests && s.ward == a.board.Ward && s.bedWard == a.colleagues.scope.Ward &&
+		a.board.subscribed && a.behind.ours != nil && slices.Equal(s.listed, a.behind.ourPatients) && slices.Equal(s.urgent, a.urgentCharts())
+}
+
+func (a *App) urgentCharts() []event.Entity {
+	return slices.Concat(a.colleagues.scope.Charts, a.open.entities)
 }
 
 // A subscription is what the screens' topics are worked out from. It changes far less often than the screens do.
@@ -46,6 +60,7 @@ type subscription struct {
 	charts, left  map[event.Entity]bool
 	phones        []event.PhoneID
 	wardPhones    []event.PhoneID // those of them whose triage can bring a patient to the ward
+	listed        []event.Entity  // those of the charts that the server's list gives to the ward; no topic rests on which they are
 }
 
 func (s *subscription) equal(t *subscription) bool {
@@ -58,8 +73,10 @@ func (a *App) subscribe() {
 	a.pace.subscribed = a.version
 	s := subscription{
 		served: serving(a.host.Status()), requests: a.takesRequests, ward: a.board.Ward, bedWard: a.colleagues.scope.Ward,
-		urgent: slices.Concat(a.colleagues.scope.Charts, a.open.entities), charts: a.neededPatients(),
+		urgent: a.urgentCharts(), charts: a.neededPatients(),
 	}
+	s.listed, a.subscription.listed = a.behind.ourPatients, a.behind.ourPatients
+	a.board.subscribed = true
 	for _, chart := range s.urgent {
 		if record.TypeOf(chart) == record.PatientType {
 			s.charts[chart] = true

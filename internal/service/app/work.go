@@ -311,6 +311,6 @@ func (a *App) dropIfFinished(entity event.Entity) {
 	l, shown := a.board.Lines[entity]
 	inUse := func(chain event.Entity) bool { return !a.files().Finished(chain) }
 	if shown && len(l.Alerts) == 0 && !inUse(entity) && !slices.ContainsFunc(l.chains(), inUse) {
-		delete(a.board.Lines, entity)
+		a.board.set(entity, line{})
 	}
 }
