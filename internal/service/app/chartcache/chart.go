@@ -50,7 +50,8 @@ func (c *Cache) arranged(entity event.Entity, stamps []event.Entry) []event.Entr
 }
 
 // stamps gives what is filed of an entity: its entries by position, second stamps included, and then the
-// writes that have no known stamp, as they were filed. The caller must not change them.
+// writes that have no known stamp, as they were filed. The caller must not change them, and they are good only until
+// more is filed on the chart.
 func (c *Cache) stamps(entity event.Entity) []event.Entry {
 	card := c.cards[entity]
 	if card == nil || card.Depth == Unfollowed {
@@ -168,16 +169,18 @@ func inOrder(entries []event.Entry) int {
 }
 
 // mergeFrom is merge for entries whose first so many are merged already. A long chart's old entries seldom bear on
-// those that are added, so it merges only from the first that does.
+// those that are added, so it merges only from the first that does. It reuses the slice.
 func mergeFrom(entries []event.Entry, merged int) []event.Entry {
 	if merged == len(entries) {
 		return entries
 	}
 	added := map[event.ID]bool{}
+	var counters uint64         // a bit for each of theirs, which rules out most other entries quicker than the map
 	var earliest event.Position // of those that are added with a stamp
 	for i := range entries[merged:] {
 		e := &entries[merged+i]
 		added[e.ID] = true
+		counters |= counterBit(e.ID)
 		if e.Position.Seq != 0 && (earliest.Seq == 0 || e.Position.Before(earliest)) {
 			earliest = e.Position
 		}
@@ -185,15 +188,14 @@ func mergeFrom(entries []event.Entry, merged int) []event.Entry {
 	from := 0
 	for ; from < merged; from++ {
 		e := &entries[from]
-		if added[e.ID] || earliest.Seq != 0 && (e.Position.Seq == 0 || !e.Position.Before(earliest)) {
+		if counters&counterBit(e.ID) != 0 && added[e.ID] || earliest.Seq != 0 && (e.Position.Seq == 0 || !e.Position.Before(earliest)) {
 			break
 		}
 	}
-	if from == merged { // nobody else has this part of the slice yet
-		return append(entries[:from], merge(entries[from:])...)
-	}
-	return slices.Concat(entries[:from], merge(entries[from:]))
+	return append(entries[:from], merge(entries[from:])...)
 }
+
+func counterBit(id event.ID) uint64 { return 1 << (id.Counter % 64) }
 
 // merge keeps one entry for each position, gives every stamp of an event whatever body any copy had, and drops an
 // unstamped write once it has a stamp.

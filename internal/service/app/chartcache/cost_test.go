@@ -3,6 +3,7 @@ package chartcache
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -81,6 +82,37 @@ func TestTheChartsThatWereLastReadStayDecoded(t *testing.T) {
 		if len(d.charts) != len(want) || slices.ContainsFunc(want, lost) || d.entries != total() {
 			t.Fatalf("%d charts are decoded, with %d entries; want %v, with %d", len(d.charts), d.entries, want, total())
 		}
+	}
+}
+
+func TestTheStampOfAPostDoesNotHaveItsChartCopied(t *testing.T) {
+	c, charts := withCharts(1, 3000)
+	copies, first := 0, &c.stamps(charts[0])[0]
+	for n := range uint32(30) {
+		postAndStamp(c, nthDose(charts[0], 9, 3001+n))
+		if now := &c.stamps(charts[0])[0]; now != first {
+			copies, first = copies+1, now
+		}
+	}
+	if n := len(c.stamps(charts[0])); copies > 1 || n != 3030 {
+		t.Errorf("the chart was copied %d times, and has %d entries", copies, n)
+	}
+}
+
+func TestFilingChangesNoChartThatAppsShare(t *testing.T) {
+	c, charts := withCharts(1, 30)
+	last := nthDose(charts[0], 9, 31)
+	c.FilePost(last.Event, 0, followAll)
+	c.Save()
+	c.forgetRead(charts[0])
+	var shared, want []event.Entry
+	c.TakeShortcuts(Shortcuts{Decode: func(_ [][]byte, decode func() []event.Entry) []event.Entry {
+		shared, want = slices.Grow(decode(), 10), decode()
+		return shared
+	}})
+	postAndStamp(c, last)
+	if len(want) != 31 || !reflect.DeepEqual(shared, want) {
+		t.Errorf("the shared chart is now %v, and was %v", shared, want)
 	}
 }
 
