@@ -42,10 +42,11 @@ func (l *Lister) loanOf(edition census.Edition) *loan {
 	return nil
 }
 
-// noteNamed keeps the lists that a request names, and drops those that nobody has lately.
+// noteNamed keeps the lists that a request names or a phone is waiting with, and drops those that nobody has lately.
 func (l *Lister) noteNamed(now time.Duration, m *wire.AskList) {
 	l.loans = slices.DeleteFunc(l.loans, func(lent *loan) bool {
-		if lent.list != nil && (lent.edition == m.Have || lent.edition == m.Ordinary) {
+		waitsWithIt := func(a asker) bool { return a.have == lent.edition }
+		if lent.list != nil && (lent.edition == m.Have || lent.edition == m.Ordinary || slices.ContainsFunc(l.askers, waitsWithIt)) {
 			lent.at = now
 		}
 		return now-lent.at > borrowedFor

@@ -149,3 +149,16 @@ func TestAListIsBorrowedOnlyIfItWasAskedForAndIsSigned(t *testing.T) {
 		t.Error("another phone is not asked in place of the one that failed")
 	}
 }
+
+func TestABorrowedListIsKeptWhilePhonesWaitWithIt(t *testing.T) {
+	s := newLendingSite(t)
+	for phone := range s.phones {
+		s.offer(0, phone, nil)
+	}
+	s.offer(0, worthBorrowing-1, s.old)
+	s.Ask(2*borrowedFor, s.phones[0], &wire.AskList{}, 0) // the backlog is still coming, and nobody has been answered
+	s.keep(s.signed(2, 200, nil))
+	if lines := s.linesSent(asker{have: s.old.Header.Edition}, s.old); lines != 0 {
+		t.Errorf("the first list takes %d lines", lines)
+	}
+}
