@@ -10,7 +10,7 @@ import (
 // A Chart is the server's present view of one entity, less what the phone said that it had.
 type Chart struct {
 	wire.Chart
-	Entries []event.Entry // in history order; Body is nil where one is known to be missing
+	Entries []event.Entry // in history order, less those that Stamps stands for; Body is nil where one is known to be missing
 	Batched bool          // it answers an AskCharts
 	Urgent  bool          // and that was urgent
 	Seconds []event.Entry // later stamps of events that were stamped twice
@@ -69,11 +69,13 @@ func (p *Phone) TakeStamped() (answer *wire.Stamped) {
 }
 
 // AskNews sends a request, unless there is no server or the last of its sort has yet to be answered and taken.
-func (p *Phone) AskNews(m *wire.AskNews) {
-	if l := p.link; l != nil && l.term != 0 && !*l.asking.awaitsNews(m.Urgent) {
+func (p *Phone) AskNews(m *wire.AskNews) (sent bool) {
+	l := p.link
+	if sent = l != nil && l.term != 0 && !*l.asking.awaitsNews(m.Urgent); sent {
 		*l.asking.awaitsNews(m.Urgent) = true
 		p.send(m)
 	}
+	return sent
 }
 
 func (a *asking) awaitsNews(urgent bool) *bool {

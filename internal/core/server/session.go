@@ -77,12 +77,14 @@ func (s *Server) Receive(now clock.Now, conn Conn, data []byte) {
 // weighMessage has the roll call decide whether a message shows that its phone has nothing left to hand over.
 func (s *Server) weighMessage(c *session, m wire.Message) {
 	_, unasked := m.(*wire.Submit)
+	uploading := !s.writes.outboxes.HandedOver(c) || s.writes.intake.Holds(c)
 	s.roll.Weigh(c, rollcall.Message{
-		Uploading:       !s.writes.outboxes.HandedOver(c) || s.writes.intake.Holds(c),
+		Uploading:       uploading,
 		ReceiptsComing:  s.writes.receipts.Owes(c) || !s.air.lanes.Idle(c, delivery.Prompt),
 		IsUnaskedWrites: unasked,
 	})
 	s.relay.Attend(c)
+	s.relay.Vouched(c, s.roll.Vouched(c.Client), uploading)
 }
 
 func (s *Server) onEcho(c *session, m *wire.Echo) {
@@ -92,11 +94,7 @@ func (s *Server) onEcho(c *session, m *wire.Echo) {
 	if s.air.hush.Untold(c) {
 		s.pong(c)
 	}
-	switch fresh := s.roll.Echoed(c, m); {
-	case fresh == nil:
-	case s.air.hush.On() && s.writes.receipts.Owes(c): // it waits for the disk with the receipt, and so shares its turn on the air
-		s.send(c, fresh)
-	default:
+	if fresh := s.roll.Echoed(c, m); fresh != nil {
 		s.sendNow(c, fresh)
 	}
 }
@@ -122,7 +120,10 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 	case *wire.LostWrite:
 		s.onLostWrite(c, m)
 	case *wire.Submit:
-		return s.onSubmit(c, m, false)
+		if err := s.onSubmit(c, m, false); err != nil || c.Closed {
+			return err
+		}
+		return s.relay.TakeSubmitted(c, m)
 	case *wire.Carrying:
 		return s.onCarrying(c, m)
 	case *wire.Witness:

@@ -16,11 +16,13 @@ type AskList struct {
 	Fresh bool // the phone has been out of touch, so a list from a few seconds ago will not do
 	// Silences is the SumOfSilences of the last List that it had.
 	Silences uint64
-	// Ordinary is the phone's last list that was not early, if Have is. The next such list differs far less from that one.
+	// Ordinary is the phone's last list that was not early, if Have is. The next such list may differ far less from that one.
 	Ordinary census.Edition
 	// Offers says that Have is an earlier term's, and that the phone would lend it. Lent is that list, after a List that Borrows.
 	Offers bool
 	Lent   []byte
+	// News is nil unless the phone's syncs are late.
+	News *Following
 }
 
 // Lend puts a whole list in the request, unless it is too long for one message.
@@ -50,6 +52,8 @@ type List struct {
 	Term   event.Term // in which it was asked for
 	// Borrows has the phone ask again, and lend the list that it has offered. Such an answer says nothing else.
 	Borrows bool
+	// News saves a round trip. It is nil unless it was asked for, and is short. The phone asks for whatever it leaves out.
+	News *News
 }
 
 // SumOfSilences identifies a List's silences, which seldom change. It is zero if there are none.

@@ -21,7 +21,7 @@
 //   - With no snapshot, as after an import, a server's first list of the charts in use reads every chart, and apps say that
 //     they have not checked until then. A snapshot from 0.8.0 gives a list that says it is partial.
 //   - A list is borrowed only if it has 128 lines, and a phone on a fast link has it. One that follows does not vouch for a patient
-//     who has been registered since, until the directory has come and shows whether they were here before. A patient who was only
+//     who has been registered since, until the directory's volumes show that they were not here before, or their past has come. A patient who was only
 //     perhaps back is not listed for another ward that has since given them care. Nor is one whose care after a discharge was
 //     dated before it, by a phone that had not heard of it and whose clock was over ten minutes slow with no sign of that.
 //     It can also lack a ward that only older records name, such as the last ward of a patient who is back with no ward, in one
@@ -102,9 +102,10 @@ type asker struct {
 	term     event.Term
 	at       int64
 	have     census.Edition
-	ordinary census.Edition // as in wire.AskList
-	silences uint64         // as in wire.AskList
-	version  uint64         // of the history, which the list must have reached; zero if a recent one will do
+	ordinary census.Edition  // as in wire.AskList
+	silences uint64          // as in wire.AskList
+	news     *wire.Following // as in wire.AskList
+	version  uint64          // of the history, which the list must have reached; zero if a recent one will do
 }
 
 // New returns a Lister for the server with a secret key. Without care, it ignores every request.
@@ -125,7 +126,7 @@ func (l *Lister) Ask(now time.Duration, c *clients.Session, m *wire.AskList, pre
 	} else if m.Offers && l.borrows(now, c, m.Have) {
 		return &wire.List{Term: l.history.Term(), Borrows: true}
 	}
-	a := asker{session: c, term: l.history.Term(), have: m.Have, ordinary: m.Ordinary, silences: m.Silences, at: present}
+	a := asker{session: c, term: l.history.Term(), have: m.Have, ordinary: m.Ordinary, silences: m.Silences, news: m.News, at: present}
 	if m.Fresh {
 		a.version = l.version()
 	}
@@ -206,6 +207,9 @@ type Answer struct {
 	// Same is set if the phone has the newest, so that there is nothing to work out.
 	Same  bool
 	Build func() *wire.List // safe on any goroutine
+	// News is as the phone asked. Had is the positions that its lists have named, if the server has those lists.
+	News *wire.Following
+	Had  event.Spans
 }
 
 // Answers serves those who are waiting, if the newest list is recent and will do for them.
@@ -223,7 +227,9 @@ func (l *Lister) Answers(now time.Duration) (answers []Answer) {
 		if l.loanOf(a.have).coming(now) { // or it would be sent the whole list
 			return false
 		}
-		answers = append(answers, l.answer(a))
+		answer := l.answer(a)
+		answer.News, answer.Had = a.news, l.Edition(a.have).Header.Held.Union(l.Edition(a.ordinary).Header.Held)
+		answers = append(answers, answer)
 		return true
 	})
 	return answers
@@ -231,9 +237,6 @@ func (l *Lister) Answers(now time.Duration) (answers []Answer) {
 
 func (l *Lister) answer(a asker) Answer {
 	newest, old := l.newest(), l.find(a.have)
-	if ordinary := l.find(a.ordinary); ordinary != nil && !newest.Early() {
-		old = ordinary
-	}
 	out := &wire.List{AsOf: l.basis.asOf, Standing: l.basis.standing, Silences: l.basis.Silences, Unsent: l.basis.Unsent, Term: a.term}
 	out.Waited = max(0, out.AsOf-a.at)
 	if a.silences == wire.SumOfSilences(out.Silences) {
@@ -242,14 +245,26 @@ func (l *Lister) answer(a asker) Answer {
 	if old == newest {
 		return Answer{To: a.session, Same: true, Build: func() *wire.List { return out }}
 	}
-	if l.packed[old] == nil {
-		l.packed[old] = sync.OnceValue(func() []byte { return wire.PackChanges(newest.Since(cmp.Or(old, &census.List{}))) })
+	choices := []func() []byte{l.changesFrom(old)}
+	if ordinary := l.find(a.ordinary); ordinary != nil && !newest.Early() {
+		choices = append(choices, l.changesFrom(ordinary))
 	}
-	packed := l.packed[old]
 	return Answer{To: a.session, Build: func() *wire.List {
-		out.Packed = packed()
+		for _, pack := range choices {
+			if packed := pack(); out.Packed == nil || len(packed) < len(out.Packed) {
+				out.Packed = packed
+			}
+		}
 		return out
 	}}
+}
+
+// changesFrom returns a function, safe on any goroutine, that packs the changes to the newest list from another, or from nil.
+func (l *Lister) changesFrom(old *census.List) func() []byte {
+	if newest := l.newest(); l.packed[old] == nil {
+		l.packed[old] = sync.OnceValue(func() []byte { return wire.PackChanges(newest.Since(cmp.Or(old, &census.List{}))) })
+	}
+	return l.packed[old]
 }
 
 // FirstIsComing reports whether the first early list of the term is being made, for which every dose on the site waits.
