@@ -53,11 +53,12 @@ test("a revoked server", async (t) => {
     // It gives out no update while it waits for a phone.
     await eventually(() => site.run("write-off", "phone", "red"));
     await eventually(() => assert.notEqual(JSON.parse(site.run("status", "--json")).state, "rebuilding"));
-    // A browser looks for a new worker by itself, whenever the app is opened.
-    await phone.page.evaluate("navigator.serviceWorker.ready.then((r) => r.update()).then((r) => { self.r = r })");
     // The changed worker does not wait for its turn, and a page that opens while it takes over would have two.
-    const settled = changes.includes(otherWorker) ? "!r.waiting && r.active.state === 'activated'" : "true";
-    await eventually(async () => assert.ok(await phone.page.evaluate(`!r.installing && ${settled}`)));
+    const settled = changes.includes(otherWorker) ? "!r.waiting && r.active.state === 'activated'" : "r.waiting";
+    // A browser looks for a new worker by itself, whenever the app is opened. A look that began during the rebuild brings
+    // nothing, and nor does one that is asked for before that has ended.
+    const look = `navigator.serviceWorker.ready.then((r) => r.update()).then((r) => !r.installing && ${settled} && true)`;
+    await eventually(async () => assert.ok(await phone.page.evaluate(look), "the server's worker is not in place"));
     await site.stop();
     await phone.reload();
     return (await phone.page.locator("title#x").count()) > 0;
