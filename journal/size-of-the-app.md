@@ -11,3 +11,5 @@ The build refuses an app that compresses to more than a budget, since every phon
 No library was added. The budget went from 3.15 MB to 3.5 MB, to leave room for more fixes, and nothing was tried to make the app smaller. The cost is 8% more airtime for each update.
 
 `regexp` is not in the app. The first draft of N905's fix used it, and was rewritten with plain words.
+
+The changes that spare the air added 45 kB, with no new library, and brought the app to within 5 kB of a budget of 3.8 MB. That is now 3.9. An update costs 1.2% more airtime, once for each release.

@@ -25,7 +25,7 @@ const (
 	hashFile   = "lifeboat.wasm.sha256" // written last, so that it vouches for the other files
 	best       = brotli.BestCompression // it takes about a minute, and is an eighth smaller than quality 9
 	quick      = 4
-	limit      = 3_800_000 // every phone fetches it over the Wi-Fi, at each release
+	limit      = 3_900_000 // every phone fetches it over the Wi-Fi, at each release
 )
 
 // notInlined is packages that mostly decide things, and spend little of a phone's time. They are smaller without inlining.
