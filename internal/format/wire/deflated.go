@@ -32,6 +32,8 @@ func repeatsItself(m Message) bool {
 		return true
 	case *Chart:
 		return len(m.Order) > 0 // the rest is packed already
+	case *List:
+		return len(m.Silences) > 1 // likewise
 	}
 	return false
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/model/silence"
 )
 
 func TestARepetitiveRosterCrossesSmall(t *testing.T) {
@@ -35,6 +37,20 @@ func TestAChartsOrderCrossesSmall(t *testing.T) {
 	}
 	data := Encode(sent)
 	if got, err := Decode(data); err != nil || !slices.Equal(got.(*Chart).Order, sent.Order) || len(data) > 5*len(sent.Order) {
+		t.Errorf("it took %d bytes, and came back changed or with the error %v", len(data), err)
+	}
+}
+
+func TestAListsSilencesCrossSmall(t *testing.T) {
+	const now = 1_800_000_000_000
+	sent := &List{}
+	for n := range int64(100) {
+		sent.Silences = append(sent.Silences, silence.Silence{
+			Phone: event.PhoneID(n * 40_503_019), Name: fmt.Sprint("nurse-", n), Ward: fmt.Sprint("ward-", n%6), Heard: now - 97*n, Knew: now - 97*n, Until: now,
+		})
+	}
+	data := Encode(sent)
+	if got, err := Decode(data); err != nil || !slices.Equal(got.(*List).Silences, sent.Silences) || len(data) > 20*len(sent.Silences) {
 		t.Errorf("it took %d bytes, and came back changed or with the error %v", len(data), err)
 	}
 }
