@@ -15,6 +15,9 @@ These parts did work for a whole board or chart where one record had come:
 | A line's units | 6 | It arranged the chart a second time, to find that no alert names a transfusion. |
 | The order of the decoded charts | 4 | Each read went through all of them. |
 
+After the whole outage, on too few cores, the first places went to the count of charts that are behind (19% of all time, over
+half of it in `Behind`) and to adding to a decoded chart (11%).
+
 ## What each change gains by itself
 
 From Go benchmarks on a busy machine, so the ratios are better than the times. The chart cache's were run three times,
@@ -26,10 +29,11 @@ old and new in turn, and the table has the medians. The others were run once.
 | New entries are merged into a chart in place. | `APostAndItsStamp`, 30 and 3,000 records | 33 µs to 11 | 1,680 µs to 59; 980 kB to 11 |
 | One pass shows that a chart is plainly in order. | `Arrange`, 30 and 3,000 entries | 92 µs to 7; 375 allocations to 3 | 3,540 µs to 590; 7,365 to 16 |
 | A card remembers where the list had it. | `Behind`, 30 and 3,000 charts | 390 ns to 140 | 760 ns to 280 |
+| `LacksCare` compares a listed chart's tally once, and not twice. | `LacksCare`, 3,000 charts | | 890 ns to 350 |
 | The decoded charts are in a linked list. | `ReadADecodedChart`, 30 and 3,000 charts | 700 ns to 210 | 31,000 ns to 350 |
 | A chart is arranged for its units only if an alert names one of its transfusions. | None. It spares one read of the chart in each fold of a line with alerts. | | |
 
-The first five each have a seeded test against the plain way. That of `Arrange` draws 200,000 small charts whose links, edges
+The first six each have a seeded test against the plain way. That of `Arrange` draws 200,000 small charts whose links, edges
 and notes may name anything, and it failed when any of four conditions was taken out.
 
 The costs: a chart that is not plainly in order has up to one more pass, and a caller inside the chart cache may not keep
@@ -46,5 +50,6 @@ to be read once for all folds, and a fold marks its records as it goes. That was
 
 - A fold puts every alert in words, though most were there before (16 s).
 - One try of a dose's check folds the patient four times (43 s). The second and third differ only if a post came between.
+- After each turn that folds, every chart that is behind is looked at again.
 - With no server, the subscription is still worked out from the whole board and all the cards.
 - The search for an added entry's earlier copy still passes over the chart, though it no longer hashes each id.

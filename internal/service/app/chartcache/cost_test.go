@@ -55,6 +55,29 @@ func TestACardHasItsOwnLineOfEveryList(t *testing.T) {
 	}
 }
 
+func TestAListedChartLacksCareIfItIsBehindInWhatIsNotCovered(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() census.Tally {
+		var entries []event.Entry
+		for n := range random.Uint32N(4) {
+			if e := nthDose(ours, 1, n+1); random.IntN(4) > 0 {
+				e.Body = [][]byte{nil, e.Body}[random.IntN(2)]
+				entries = append(entries, e)
+			}
+		}
+		return census.TallyOf(ours, entries)
+	}
+	for range 2000 {
+		c, listed := open(memstore.New()), draw()
+		c.Adopt(&census.List{Lines: []census.Line{{Entity: ours, Tally: listed}}}, 1, "", 0)
+		card := c.cards[ours]
+		card.Tally, card.covered = draw(), draw()
+		if want := c.Behind(ours) && card.Tally.With(card.covered).Lacks(listed) > 0; c.LacksCare(ours) != want {
+			t.Fatalf("with %v, %v covered and %v listed, LacksCare is not %t", card.Tally, card.covered, listed, want)
+		}
+	}
+}
+
 func TestTheChartsThatWereLastReadStayDecoded(t *testing.T) {
 	random, entries := rand.New(rand.NewPCG(1, 2)), make([]event.Entry, maxDecoded+1)
 	var d decoded
@@ -124,6 +147,17 @@ func BenchmarkBehind(b *testing.B) {
 				c.Behind(entities[n*997%patients])
 			}
 		})
+	}
+}
+
+func BenchmarkLacksCare(b *testing.B) {
+	const patients = 3000
+	c, entities := withCharts(patients, 2)
+	for _, card := range c.cards {
+		card.Tally = census.TallyOf(card.Entity, []event.Entry{nthDose(card.Entity, 1, 1)})
+	}
+	for n := 0; b.Loop(); n++ {
+		c.LacksCare(entities[n*997%patients])
 	}
 }
 

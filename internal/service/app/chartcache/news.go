@@ -74,18 +74,18 @@ func (c *Cache) cover(group wire.OutlineGroup) {
 
 // LacksCare is Behind, but false if all that a chart lacks is known to be notes, vital signs, or the stamps of its posts.
 func (c *Cache) LacksCare(entity event.Entity) bool {
-	if !c.Behind(entity) {
-		return false
+	if c.Unreadable(entity) {
+		return true
 	}
 	card := c.Card(entity)
 	line, listed := c.lineOf(&card)
-	switch {
-	case c.Unreadable(entity):
-		return true
-	case listed:
-		return card.Tally.With(card.covered).Lacks(line.Tally) > 0
+	if !listed {
+		return c.Behind(entity) && !c.BeganSinceList(entity)
 	}
-	return !c.BeganSinceList(entity)
+	if len(card.covered.Held)+len(card.covered.Holes) > 0 {
+		card.Tally = card.Tally.With(card.covered)
+	}
+	return card.Tally.Lacks(line.Tally) > 0
 }
 
 // BeganSinceList reports whether a chart is too new for the list, and has been here from its first record. An older one
