@@ -29,7 +29,7 @@ A scratch build logged each of those messages as a phone got it. The list has 8,
 | The first list also brings the news that the last server had named and not sent. | One or two round trips before the screen is right. |
 | The first ordinary list follows from whichever of a phone's two lists is nearer. | A sequel already has the outage's new lines, which were being sent a second time. Not timed. |
 | A borrowed list is kept while a phone waits with it. | It was dropped after a minute, so a slow backlog could cost each phone a whole list of 72 kB. Found by reading, and not timed. |
-| A list that names many silent phones is deflated. | Each took about 55 bytes, and takes under 20. Not timed. |
+| A list that names many silent phones is deflated. | Each took 63 bytes, and takes under 20. Not timed. |
 
 Together, but for the row on naming charts and the last three, with 240 s of outage and one run each on 8 cores:
 
