@@ -117,12 +117,18 @@ func (p *Phone) trim(r run.Run, m *wire.Ask) run.Run {
 
 // Read decodes one item. An entry's Body is nil where the item does not hold it.
 func (p *Phone) Read(it runstore.Item) ([]event.Entry, error) {
-	r, err := p.read(it)
+	r, err := p.Load(it)
 	if err != nil {
 		return nil, err
 	}
-	if r.Encrypted() {
-		return nil, ErrEncrypted
-	}
 	return r.Open()
+}
+
+// Load is the part of Read that needs the engine. The run may be opened while that does other things.
+func (p *Phone) Load(it runstore.Item) (run.Run, error) {
+	r, err := p.read(it)
+	if err == nil && r.Encrypted() {
+		err = ErrEncrypted
+	}
+	return r, err
 }

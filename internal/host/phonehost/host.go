@@ -128,6 +128,14 @@ func (h *Host) Do(f func(p *phone.Phone, now clock.Now)) {
 	h.input.Raise()
 }
 
+// Aside lets the engine go on while f does something long. Only a function that was given to Do may call it, and must
+// then take nothing that it has learnt of the engine to be still true.
+func (h *Host) Aside(f func()) {
+	h.mu.Unlock()
+	defer h.mu.Lock()
+	f()
+}
+
 // Write takes a write, or says why it is refused. It does not wait for the disk: a notice reports it local.
 func (h *Host) Write(w event.Write) (id event.ID, err error) {
 	h.Do(func(p *phone.Phone, now clock.Now) { id, err = p.Write(now, w) })

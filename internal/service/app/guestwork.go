@@ -1,11 +1,15 @@
 package app
 
 import (
+	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,8 +23,37 @@ type Reader interface {
 	Of(charts []event.Entity, it runstore.Item, decode func() ([]event.Entry, error)) ([]event.Entry, error)
 }
 
-func (a *App) readItem(p *phone.Phone, it runstore.Item) ([]event.Entry, error) {
-	decode := func() ([]event.Entry, error) { return p.Read(it) }
+// readItem is called with the engine held, and lets go of it meanwhile. A page takes a cheap phone seconds to decode, and
+// a whole site may be waiting for this phone as its hub.
+func (a *App) readItem(p *phone.Phone, it runstore.Item) (entries []event.Entry, err error) {
+	a.host.Aside(func() { entries, err = a.readShared(it) })
+	if err != nil && holds(p, it) { // it may have gone and come again
+		return p.Read(it)
+	}
+	return entries, err
+}
+
+func holds(p *phone.Phone, it runstore.Item) bool {
+	return slices.Contains(p.RunStore().InPage(it.Span.Page()), it)
+}
+
+var errNoLongerHeld = errors.New("the engine has dropped or replaced the item")
+
+func (a *App) decodeItem(it runstore.Item) ([]event.Entry, error) {
+	r, err := run.Run{}, errNoLongerHeld
+	a.host.Do(func(p *phone.Phone, _ clock.Now) {
+		if holds(p, it) {
+			r, err = p.Load(it)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r.Open()
+}
+
+func (a *App) readShared(it runstore.Item) ([]event.Entry, error) {
+	decode := func() ([]event.Entry, error) { return a.decodeItem(it) }
 	if a.hooks.Reader == nil {
 		return decode()
 	}
