@@ -1,0 +1,79 @@
+# The air with no server
+
+In `ridgeback-wifi`'s outage, a colleague's record of care was seen in 13 to 21 s at p99, a write was copied in 7 to 12 s, and the air was 82 to 97% full. Each should take 2 s, on 60% of the air.
+
+## How it was measured
+
+A scratch build of the drill logged every message between phones, every turn on the air, each hold of a hub's engine, and a CPU profile. The machine was crowded, so its times show causes and not gains.
+Gains are from package mesh's simulated hospital: 180 phones, the drill's workload and its radio, and no processor. A **point** is a hundredth of the air.
+
+## The slow records were mostly not the air's
+
+The simulated hospital saw records in 2.1 s at p99 with the air 86% full. So the other 10 to 20 s came from something that it lacks.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A dose's form put the whole chart in order once for each write that colleagues listed. Both grow with the outage. | 18% of all CPU after 200 s | Once for all of them, and with no ordering |
+| The form did all its work again every 50 ms while it waited for answers | 36 to 40% of all CPU, with the above | It is tried when its relay has said more, or after 400 ms: at most 12 tries in 3 s, against 61 |
+| The engine's output waited for the app to take each report, and so for the two above | Read in the code, and shown by a test | Reports have a goroutine of their own |
+| With no server an app reads its pages at once, and it held the engine for each | A quarter of all CPU in an outage's first 30 s | It lets go of the engine meanwhile |
+
+A hub is somebody's phone, with an open app. So each of these stopped the whole site whenever it happened there.
+
+## Where the air went, and the limit
+
+| Each second | Before | The least, by arithmetic |
+| --- | --- | --- |
+| 1,100 posts to members | 160 kB, 22 points | 16: a signature is 64 bytes, and a write about 40 |
+| Spread copies, 24 of each write | 80 kB, 11 points | 7, on fast phones only |
+| Offers, forwards and replies | 76 kB, 8 points | 5 |
+| Calls and their answers | 46 kB, 6 points | 4 |
+| 520 turns | 30 points | 24: one down and one up for each phone in 1.5 s, and two for each write |
+
+Collisions add about a tenth. So the limit is near 60 points while every promise is kept as it is, and 40 is out of reach.
+
+## Each change
+
+Each row has those above it. These are seconds 65 to 125 of the simulated outage, which have a whole turn of spreading. Times are at p99.
+
+| Change | Air | Seen, s | Copied, s |
+| --- | --- | --- | --- |
+| Before | 0.864 | 2.10 | 1.12 |
+| Slow phones take no spread copies, where most of their ward is fast | 0.750 | 1.74 | 0.82 |
+| A post of care does not wait for its author's last offer | 0.751 | 1.68 | 0.89 |
+| A member's period runs from the first thing that waits for it | 0.723 | 1.71 | 0.82 |
+| Posts are packed by package predict | 0.681 | 1.69 | 0.75 |
+| So are the short messages between phones | 0.624 | 1.69 | 0.73 |
+
+| Other channels | Before | After |
+| --- | --- | --- |
+| The first 20 s: seen | 6.4 s | 3.7 |
+| After a jam of 10 s: seen; copied | 11.1; 1.47 | 6.1; 0.92 |
+| 5 Mbit/s: copied. Records are still not seen in time. | 1.54 | 1.42 |
+
+The jam's and the narrow channel's stretches differ by 5 and 10 s between the columns.
+
+## The packer
+
+Sizes are of a write without its signature, from a drill's own batches after 50 s.
+
+| Way | Bytes | Why, or why not |
+| --- | --- | --- |
+| zstd, with the link's last 32 KiB as a dictionary | 74 | A batch of five is too small for its tables, so its literals go raw |
+| **Two guesses from 64 KiB of history, then bits from three mixed counters** | 48 | Chosen. It takes about 40 µs a post at each end on a crowded machine, twice what zstd took to pack one, and 160 kB for each subscriber. |
+| The same with twice the tables | 44 | 100 kB more for each subscriber |
+| The same with an eighth of the memory | 82 | Used from a member to its hub, and by a server of over 400 phones |
+
+It was no better than zstd for the lists of who has been heard, so those stay as they were.
+
+**Packing broke a hub's stepping down.** A hub with a slow radio could now just keep copies going, by starving the live view for good, and so never found its holders slow. A narrowed window now counts too.
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| Members take their hub's word, and get no signatures | 10 points, but a stolen hub could then forge a record |
+| Half-aggregated signatures | 5 points. It needs curve arithmetic that the app has no room for, and a member could not pass a post on. |
+| A dose's form does not fetch the chart's notes | 5 points in the drill and none on a ward, where the chart is open anyway |
+| Replies wait for the member's turn | Under 3 points, and copies would take up to twice as long |
+| A window that is slower to close | My guess for the late records. With the Wi-Fi stopped for 1 s in every 20, or members busy for up to 1 s at a time, the simulated hospital still saw records within 4 s. |
