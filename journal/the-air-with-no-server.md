@@ -48,10 +48,20 @@ Each row has those above it. These are seconds 65 to 125 of the simulated outage
 | Other channels | Before | After |
 | --- | --- | --- |
 | The first 20 s: seen | 6.4 s | 3.7 |
-| After a jam of 10 s: seen; copied | 11.1; 1.47 | 6.1; 0.92 |
-| 5 Mbit/s: copied. Records are still not seen in time. | 1.54 | 1.42 |
+| After a jam of 10 s: seen; copied | 11.2; 1.36 | 6.1; 0.92 |
+| 5 Mbit/s: copied. Records are still not seen in time. | 1.48 | 1.42 |
 
-The jam's and the narrow channel's stretches differ by 5 and 10 s between the columns.
+## A backlog that never came
+
+Posts that a phone lacked when it subscribed, or that did not fit a batch, went only while under half of the window was in use. On a channel that is nearly full, news alone keeps more than that in use.
+Now 3 kB of a backlog also go with each turn's news, unless first copies are held up.
+
+| The first 45 s at 9 Mbit/s, simulated | Seen: p99; the slowest | Copied, p99 |
+| --- | --- | --- |
+| Before | 24.9; over 56 s | 1.58 |
+| After | 9.1; 10.9 | 1.80 |
+
+A drill's window was also found shut at the end of a skip, and took 4 s to open. Skipped time no longer closes it. What that gains was not measured.
 
 ## The packer
 
@@ -76,4 +86,5 @@ It was no better than zstd for the lists of who has been heard, so those stay as
 | Half-aggregated signatures | 5 points. It needs curve arithmetic that the app has no room for, and a member could not pass a post on. |
 | A dose's form does not fetch the chart's notes | 5 points in the drill and none on a ward, where the chart is open anyway |
 | Replies wait for the member's turn | Under 3 points, and copies would take up to twice as long |
+| A window that falls to a quarter at most in one step | It queued 59 kB on a jammed channel, where a test allows 32 |
 | A window that is slower to close | My guess for the late records. With the Wi-Fi stopped for 1 s in every 20, or members busy for up to 1 s at a time, the simulated hospital still saw records within 4 s. |

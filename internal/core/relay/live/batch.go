@@ -70,8 +70,21 @@ func (v *View) serve(p *peer) bool {
 		v.sendCalls(p)
 	}
 	v.sendTableWithAnswer(p)
-	v.sendBatch(p, posts, withBacklog)
+	v.sendBatch(p, posts, v.backlogRoom(p, withBacklog, due && withNews))
 	return withNews || withBacklog
+}
+
+// backlogRoom is how many bytes of a peer's backlog its batch may have. News can keep the window over half full for as
+// long as the site is busy. So some of a backlog also goes with each turn's news, unless first copies need the air.
+func (v *View) backlogRoom(p *peer, itsTurn, withNews bool) int {
+	f := &p.feed
+	switch {
+	case itsTurn && (v.hub || f.pulled):
+		return v.batchRoom(backlogBytes)
+	case itsTurn, withNews && v.hub && f.hasBacklog() && !v.congested && !v.Narrowed():
+		return smallBatchBytes
+	}
+	return 0
 }
 
 // ShareTurn says that something else is about to be sent on a link. A batch that has waited for half its period goes with
@@ -125,17 +138,13 @@ func (v *View) current(p *peer) bool {
 }
 
 // sendBatch sends some new posts, and whatever else the peer is owed.
-func (v *View) sendBatch(p *peer, posts []post.Post, withBacklog bool) {
-	f := &p.feed
+func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
+	f, withBacklog := &p.feed, backlogRoom > 0
 	news := &wire.PostsNews{Fetch: f.fetch, Unknown: !f.started && f.read != 0}
 	f.fetch = nil
 	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged()}
 	if withBacklog {
-		room := v.batchRoom(backlogBytes)
-		if !v.hub && !f.pulled {
-			room = smallBatchBytes
-		}
-		posts = f.takeBacklog(posts, room)
+		posts = f.takeBacklog(posts, backlogRoom)
 	}
 	news.Done = f.takeDone(&v.pool)
 	batch.CaughtUp = len(f.backlogs) == 0 && len(f.cut) <= wire.MaxTopics

@@ -104,7 +104,7 @@ func (v *View) measureWindow() {
 			}
 		}
 	}
-	if v.congested && v.time.Running-v.window.halvedAt >= halveEvery {
+	if v.congested && !v.skipping() && v.time.Running-v.window.halvedAt >= halveEvery {
 		v.setWindow(min(v.windowSize(), v.window.inFlight) / 2)
 		v.window.halvedAt = v.time.Running
 	}

@@ -180,3 +180,25 @@ func TestABusyRelaysPeriodRunsFromTheFirstPostThatWaits(t *testing.T) {
 		t.Errorf("%d posts took %d turns", posts, turns)
 	}
 }
+
+func TestABacklogComesThoughNewsKeepsTheWindowOverHalfFull(t *testing.T) {
+	c := newCrowd(t, 180)
+	c.run(5*time.Second, true)
+	late := Route{Link: 999, Phone: 999}
+	c.receive(late, &wire.Watch{Number: 1, Start: true, Serverless: true, Add: []wire.Digest{{Topic: chartTopic("0")}}})
+	for range 50 {
+		c.peer(writer).pull = flight{awaited: true, askedAt: c.time.Running + time.Second, bytes: windowBytes / 2}
+		c.run(100*time.Millisecond, true)
+	}
+	if lacks := c.posted - c.got[late.Link]; lacks > 20 {
+		t.Errorf("an app that opened late lacks %d of %d posts", lacks, c.posted)
+	}
+}
+
+func TestSkippedTimeLeavesTheWindowOpen(t *testing.T) {
+	c := newCrowd(t, 180)
+	c.situation.Congested, c.Shortcuts.Skipping = true, func() bool { return true }
+	if c.run(2*time.Second, true); c.windowSize() < windowBytes {
+		t.Errorf("the window is %d", c.windowSize())
+	}
+}
