@@ -187,7 +187,7 @@ func TestABacklogComesThoughNewsKeepsTheWindowOverHalfFull(t *testing.T) {
 	late := Route{Link: 999, Phone: 999}
 	c.receive(late, &wire.Watch{Number: 1, Start: true, Serverless: true, Add: []wire.Digest{{Topic: chartTopic("0")}}})
 	for range 50 {
-		c.peer(writer).pull = flight{awaited: true, askedAt: c.time.Running + time.Second, bytes: windowBytes / 2}
+		c.peer(c.members[0]).pull = flight{awaited: true, askedAt: c.time.Running + time.Second, bytes: windowBytes / 2}
 		c.run(100*time.Millisecond, true)
 	}
 	if lacks := c.posted - c.got[late.Link]; lacks > 20 {
