@@ -10,7 +10,7 @@ To start, read these:
 
 | For | Read |
 | --- | --- |
-| A rebuild as staff see it | [Where the time goes](where-the-time-goes.md), [one relay](one-relay.md), [the early list](the-early-list.md), [volumes first](volumes-first.md), [the board](the-board-in-a-rebuild.md), [sealed pages](sealed-pages.md) |
+| A rebuild as staff see it | [Where the time goes](where-the-time-goes.md), [one relay](one-relay.md), [the early list](the-early-list.md), [volumes first](volumes-first.md), [a burst of lists](a-burst-of-lists.md), [the board](the-board-in-a-rebuild.md), [sealed pages](sealed-pages.md) |
 | An outage | [Hubs](hubs.md), [senders go by the channel](senders-go-by-the-channel.md), [who has been heard](who-has-been-heard.md) |
 | A raid | [Spreading](spreading.md), [the site was lost](the-site-was-lost.md), [acts that cross](acts-that-cross.md) |
 | Pictures | [A picture follows its record](a-picture-follows-its-record.md), [room for pictures](room-for-pictures.md) |

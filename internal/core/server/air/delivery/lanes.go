@@ -30,7 +30,7 @@ const (
 	LaneCount  = Blobs + 1
 )
 
-// A message up to its lane's size goes at once, and a larger one is paced. A sync can be many small messages to many
+// A message up to its lane's size goes at once, unless it is in a burst, and a larger one is paced. A sync can be many small messages to many
 // phones, which together would fill a slow channel.
 var unpacedBytes = [LaneCount]int{
 	Prompt: 12 << 10, Express: 12 << 10, Reading: 12 << 10, Listing: 12 << 10, Gathering: 4 << 10, Bulk: 256, Completing: 256, Routine: 256, Blobs: 256,
@@ -254,7 +254,7 @@ func (d *Lanes) send(b Built) {
 	d.host.Prepare(c)
 	c.Awaited = d.clock.Now.Mono
 	d.lane(c, b.lane).sentAt = d.clock.Now.Mono
-	if len(b.data) <= unpacedBytes[b.lane] {
+	if len(b.data) <= unpacedBytes[b.lane] && !d.transfers.InBurst(d.clock.Now.Mono, c.Peer, b.lane, len(b.data)) {
 		d.host.Send(c, b.data)
 		return
 	}
