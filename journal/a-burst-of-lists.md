@@ -25,6 +25,14 @@ In the first of those runs the phones had no hub, by chance, so only seed 2 is a
 A list, news or a chart of over 2 kB is paced while the server's own messages would keep the channel busy for 46 ms, or while lists are waiting for the pacer. An ordinary day's are seldom either.
 Sites with several channels or far phones are as before: the server's estimate of its queue is for one near channel.
 
+The finished build's worst figures after the first list were 1.6 s and 1.2, on both seeds. 179 apps had their list and its news within 5 to 7 s.
+
+## Writes that had no relay
+
+An app that is opened as the server starts has no hub, and its handshake ends after 5 to 8 s. It posted only the writes of its last 5 s, so an earlier dose reached colleagues with their first news.
+In drills, a whole ward then lacked a record that was 10 s old. That this was the cause is inferred: the records were not traced to their phones.
+A phone with no hub now posts its last 10 s. A longer time would cost a site with no hubs a tenth of a second of air for each second. What it gains was not measured.
+
 ## Tried, and not kept
 
 | Idea | What happened |
@@ -36,5 +44,6 @@ Sites with several channels or far phones are as before: the server's estimate o
 ## What is left
 
 - **The first 6 s set both p99s.** Handshakes, subscriptions and the outage's own traffic fill the air, and a write is copied in up to 5 s. It is many small costs, of which none takes over half a second of air.
+- An app that has just been opened has no hub, so its writes are on one phone until its backlog is in: 9 s in a drill with 240 s of outage.
 - Until an author's backlog is in, each of its new writes is copied through a hub. That takes 25 to 35 points. In a run with no hubs the backlog was in at 9 s, and not at 13.
 - A new server does not know which phones are slow, though each was told by the last. A slow author may therefore send a backlog that fast holders have.

@@ -24,6 +24,8 @@ const (
 	// only the newest. Syncs bring the rest.
 	recentFor    = 5 * time.Second
 	recentWrites = 32
+	// With no hub either, a phone has shown its writes to nobody. A whole site's handshakes may keep it waiting for this long.
+	unrelayedFor = 10 * time.Second
 	// A post has got from a server to a hub's member, and a Watch back to the server, within this time.
 	crossesWithin = 3 * time.Second
 )
@@ -33,7 +35,8 @@ type serverLink struct {
 	peer
 	began time.Duration // by Time.Running
 
-	posted uint32 // the counter of this boot's last write that has been dealt with
+	posted   uint32        // the counter of this boot's last write that has been dealt with
+	postsFor time.Duration // it is posted no write that is older
 
 	hubBridges bool // the phone's hub has said that it does
 	bridging   bool // the phone does so itself
@@ -58,7 +61,10 @@ func (v *View) StepServer(with WithServer) {
 		return
 	}
 	if v.server == nil {
-		v.server = &serverLink{began: v.time.Running}
+		v.server = &serverLink{began: v.time.Running, postsFor: recentFor}
+		if v.uplink == nil && !v.hub {
+			v.server.postsFor = unrelayedFor
+		}
 		v.server.out.posts.Short = true
 	}
 	s := v.server
@@ -167,7 +173,7 @@ func (v *View) postRecentWrites(siteTime int64) {
 }
 
 func (v *View) worthPosting(e *event.Event, siteTime int64) bool {
-	return siteTime-e.Time <= recentFor.Milliseconds() && len(e.Body) < post.MaxBytes && len(v.Topics(e)) > 0
+	return siteTime-e.Time <= v.server.postsFor.Milliseconds() && len(e.Body) < post.MaxBytes && len(v.Topics(e)) > 0
 }
 
 // PostWithSubmit posts the new writes that the caller is sending to the server to be stamped, by their signatures alone.
