@@ -27,6 +27,9 @@ Sites with several channels or far phones are as before: the server's estimate o
 
 The finished build's worst figures after the first list were 1.6 s and 1.2, on both seeds. 179 apps had their list and its news within 5 to 7 s.
 
+One drill with 240 s of outage, on eight cores, settled in 53 s with the pacing, and another in 59 without. They differ in other changes too.
+In the first, up to 47 phones passed for slow for a few seconds, since their lists were timed in a crowd. Twenty are.
+
 ## Writes that had no relay
 
 An app that is opened as the server starts has no hub, and its handshake ends after 5 to 8 s. It posted only the writes of its last 5 s, so an earlier dose reached colleagues with their first news.

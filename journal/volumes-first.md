@@ -41,4 +41,5 @@ A later list now has only what the holder has gained or lost. In the test, 105 w
 ## Wrong guesses
 
 - **That the weights starve the history.** A trace of the server's requests had 40 phones' news waiting, and all paced traffic together getting 2 to 10 points. Each request took 0.9 s behind messages that nobody paces, on air that was 99% in use. No weight changes that.
+- **That a page's place in the queue was enough.** The newest pages are asked for in the first second, before any volume has come. In one drill such a request waited with the old pages for 9 s, and 86 phones with it. It is now moved up once the volumes show what it is. That was not timed again.
 - **That a test could hold back the snapshot's request.** A phone answers in order, so all that is asked of it later waits too. The test has a server that can make no use of the snapshot.

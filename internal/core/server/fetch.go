@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/server/air/transfer"
@@ -26,6 +27,11 @@ func (s *Server) survey() {
 	s.rebuild.fetcher.Survey(s.now.Mono)
 	s.makeWayForRecords()
 	s.endUploads(func(u *upload) bool { return u.isHistory() && s.rebuild.planner.Outrun(u.pieces[0]) })
+	for u := range s.air.transfers.Uploads() {
+		if u.Kind == transfer.History && slices.ContainsFunc(uploadOf(u).pieces, s.rebuild.planner.HoldsUpLists) {
+			u.Kind = transfer.Tail // it was asked for before the volumes came, and would wait with the old pages
+		}
+	}
 	s.air.transfers.Wake()
 }
 

@@ -180,6 +180,11 @@ func (p *Planner) NextOfTail(settled bool, links Links) (Piece, bool) {
 	return piece, ok
 }
 
+// HoldsUpLists reports whether a piece that is on its way is of a page which has since turned out to be in no volume.
+func (p *Planner) HoldsUpLists(piece Piece) bool {
+	return slices.ContainsFunc(p.byPage[piece.Page()], func(w *want) bool { return w.stage == Unlisted })
+}
+
 // Second is the same piece from another holder, which can send some of its bytes over another access point.
 func (p *Planner) Second(piece Piece, links Links) (Piece, bool) {
 	if piece.Coded() || piece.Level == run.Sliced {

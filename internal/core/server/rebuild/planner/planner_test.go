@@ -247,3 +247,18 @@ func TestTheEssentialsThatNoVolumeListsComeWithTheTailAndNothingElseDoes(t *test
 		t.Errorf("it asks for %s, and not %s", got, want)
 	}
 }
+
+func TestAPieceThatWasAskedForBeforeTheVolumesCameMayHoldUpTheLists(t *testing.T) {
+	library, holders := &fakeLibrary{}, []*Holder{holding(1, 16, page)}
+	p := New(library)
+	p.Survey(positions(1, 16), holders)
+	newer, _ := p.Next(true, lastSender{})
+	older, _ := p.Next(true, lastSender{})
+	if p.HoldsUpLists(newer) {
+		t.Error("with no volume, the newest page holds up the lists")
+	}
+	library.unlisted = positions(9, 16)
+	if p.Survey(positions(1, 16), holders); !p.HoldsUpLists(newer) || p.HoldsUpLists(older) {
+		t.Errorf("only %v should hold up the lists, and not %v", newer.Spans, older.Spans)
+	}
+}
