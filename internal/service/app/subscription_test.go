@@ -77,7 +77,7 @@ func BenchmarkKeepSubscribed(b *testing.B) {
 		})
 		b.Run(fmt.Sprint(patients, " worked out"), func(b *testing.B) {
 			for b.Loop() {
-				maps.Equal(a.neededPatients(), a.subscription.charts)
+				_ = maps.Equal(a.neededPatients(), a.subscription.charts)
 			}
 		})
 	}
