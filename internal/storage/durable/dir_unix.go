@@ -34,3 +34,10 @@ func lockFolder(dir string) (*os.File, error) {
 	}
 	return nil, f.Close()
 }
+
+// unlockFolder frees a folder at once. Closing alone would not, while a child that is being started has a copy of the file.
+// Nothing was written, so each step fails only if there is no file or it is closed already.
+func unlockFolder(f *os.File) {
+	_ = syscall.Flock(int(f.Fd()), syscall.LOCK_UN)
+	_ = f.Close()
+}

@@ -8,3 +8,5 @@ func SyncDir(string) error { return nil }
 
 // lockFolder does nothing on Windows, where a file that is open cannot be deleted.
 func lockFolder(string) (*os.File, error) { return nil, nil }
+
+func unlockFolder(*os.File) {}

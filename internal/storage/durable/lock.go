@@ -61,6 +61,6 @@ func (l *FolderLock) Check() error {
 // Close frees the folder. It may be called more than once.
 func (l *FolderLock) Close() error {
 	err := l.file.Close()
-	_ = l.folder.Close() // nothing was written, and it fails only if there is none or it is closed already
+	unlockFolder(l.folder)
 	return err
 }
