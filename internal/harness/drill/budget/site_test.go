@@ -96,7 +96,9 @@ func (s *site) startServer(ctx context.Context, t *testing.T) {
 	s.cable.Wire()
 	host, err := serverhost.Open(serverhost.Config{
 		Dir: s.ServerDir(scenario.FirstServer), URLs: []string{history.URL(0)}, Clock: s.clock.Now, Disk: diskstore.Options{NoSync: true},
-		TakePort: func(string, string) (net.Listener, error) { return tcpListener{s.cable.Listen(history.Address(0))}, nil },
+		TakePort: func(string, string) (net.Listener, error) {
+			return tcpListener{s.cable.Listen(history.Address(0))}, nil
+		},
 		Server: server.Config{
 			Essential: record.EssentialKinds, Care: cases.Care(), Topics: topics.Of, SyncPeriod: drilltime.Seconds(s.scenario.Sync.PeriodS),
 		},
@@ -161,8 +163,10 @@ func giveTurns(ctx context.Context, p *handset.Handset, rest time.Duration) {
 }
 
 func (s *site) write(ctx context.Context, from float64) {
-	for line := range workload.Generate(s.scenario.Workload()) {
-		if line.T < 0 {
+	for line, err := range workload.Generate(s.scenario.Workload()) {
+		if err != nil {
+			panic(err)
+		} else if line.T < 0 {
 			continue
 		}
 		if line.T += from; !wake.After(ctx, drilltime.Seconds(line.T-s.clock.T())) {
