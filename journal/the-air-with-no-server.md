@@ -78,6 +78,18 @@ It was no better than zstd for the lists of who has been heard, so those stay as
 
 **Packing broke a hub's stepping down.** A hub with a slow radio could now just keep copies going, by starving the live view for good, and so never found its holders slow. A narrowed window now counts too.
 
+## At full size
+
+These are the last 20 s of the whole outage, on 16 cores, with the other changes of those hours. Each is one run.
+
+| | Before | After, twice |
+| --- | --- | --- |
+| Seen, p99 | 21.1 s | 2.48, 2.53 |
+| Copied, p99 | 12.0 s | 1.71, 1.06 |
+| Air | 0.82 | 0.80, 0.81 |
+
+**Seen and the air still miss.** Hubs send 195 kB of posts a second there, which is 38 points, against about 130 kB in a short outage. The excess was not traced. It may be the care that a phone fetches for another ward's chart, which grows with the outage, or what the skip leaves.
+
 ## Not built
 
 | Idea | Why not |
