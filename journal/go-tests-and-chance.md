@@ -139,3 +139,39 @@ When that seed drifted, the search ran out after ten minutes. The mutant now has
 
 That fault is not explained. On `9993d0f5`, a replacement that still lacked position 145 of an earlier term gave a phone its receipt for 146, and the checker found that too few phones could name 145. The same story has not failed in 300 seeds since, and ten minutes did not shrink it.
 `soak -draw 2965` on that commit prints the story.
+
+## After a fifth refusal
+
+CI failed on [N3900](bugs/N3900-way-back-cut-before-the-first-stamp.md). We then ran the packages with a real clock for 80 minutes, on 14 shared cores at a load of 100 to 270.
+That allowed ten runs only of the 59 light packages. Nor is it CI's quiet machine, where a test's own steps are ten times as quick. Builds that were not kept made up for some of that:
+
+- **Slowed** holds up a third of its links, dials, syncs and jobs, each for its whole life, by up to 50 to 300 ms. That found N3900 in most scenes, where plain runs never did.
+- **Forced** opens a new term at random, every second or two.
+- One run of `e2e` had the product's timers at a third of their speed, and one had a quarter of its processes stopped for up to 0.3 s, several times a second. Neither found anything.
+
+Each cell is failed runs of whole runs. "Paused" is for 1 to 3 s at a time.
+
+| Package | `2c20eebf` and the first fixes | With the changes for speed, `7e9b6b39` and `4000a983` | Paused, of all those |
+| --- | --- | --- | --- |
+| `e2e` | 2 of 7 | 0 of 4 | 2 |
+| The drill | 0 of 3 | 1 of 4 | 2 |
+| The API | 1 of 3 | 0 of 3 | 2 |
+| `check` | 0 of 4 | 0 of 4 | 2 |
+| `serverhost` | 1 of 3 | 0 of 3 | 2 |
+| The fleet | 0 of 3 | 0 of 4 | 2 |
+| The archive, export, referral, workload and history | 0 of 2 each | not run | 1 each |
+| 59 light packages, on `4c6016ae` | | 0 of 10 each | 5 each |
+| Five hosts, and 32 tests of `e2e`, under the race detector | | 0 of 2 each, and 0 of 1 | 0 |
+
+| Failure | Disturbed | Cause | Change |
+| --- | --- | --- | --- |
+| `TestFieldFailures` | Not at all | The product: [a folder stayed locked while a child was starting](bugs/N3903-folder-locked-by-a-starting-child.md). | It is unlocked before it is closed. |
+| `TestNoActClosesAWayBack`, with `-ways.all` | Slowed | N3900, and behind it [N3901](bugs/N3901-first-stamp-dropped-too-early.md) and [N3902](bugs/N3902-rescue-keeps-a-second-stamp.md). | The scenes in which the night returns then passed ten paused runs. |
+| `TestADamagedPrivateCopyIsReadAgainOncePhonesBringItsRoster` | Paused | By the log, a term opened just after its record, and the server could then check all of the copy. | Its scene is made in one term. Ten paused runs passed. |
+| `TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft`, and five like it | Forced | A receipt brings the index only of its own term, so no phone knew of the gap. | After a pause the test gives a phone that index. They pass with a new term before every write. |
+| Four tests in which a phone erases itself | Forced | Each welcome puts off the ping whose answer the phone waits for. | None. Real pauses last 2 s each, and cannot come so often. |
+| The largest picture, and an idle mirror's silence | Forced | We think the same, since each needs some seconds in one term. They were not traced. | None |
+
+We stopped three runs ourselves, and they are not counted. In one, a slowed and forced drill, `TestNoTimeIsSkippedUntilTheScreensAndTheBoardAreRight` was still watching after some minutes. It passed in every other run.
+
+**Left.** The app's tests and Android's were not run. `TestSteadyTrafficKeepsToItsShareOfTheAir` has figures that vary from run to run, and was not repeated. In our one run, two kinds were a sixth under their limits.
