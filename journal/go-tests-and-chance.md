@@ -160,12 +160,13 @@ Each cell is failed runs of whole runs. "Paused" is for 1 to 3 s at a time.
 | `serverhost` | 1 of 3 | 0 of 3 | 2 |
 | The fleet | 0 of 3 | 0 of 4 | 2 |
 | The archive, export, referral, workload and history | 0 of 2 each | not run | 1 each |
-| 59 light packages, on `4c6016ae` | | 0 of 10 each | 5 each |
+| 59 light packages, on `4c6016ae` | | 1 of 10 for `host/peer`, and 0 of 10 for each other | 5 each |
 | Five hosts, and 32 tests of `e2e`, under the race detector | | 0 of 2 each, and 0 of 1 | 0 |
 
 | Failure | Disturbed | Cause | Change |
 | --- | --- | --- | --- |
 | `TestFieldFailures` | Not at all | The product: [a folder stayed locked while a child was starting](bugs/N3903-folder-locked-by-a-starting-child.md). | It is unlocked before it is closed. |
+| `TestAServerIsSeenAgainAfterItsPathHasGrownLong` never ended | Paused, but plain repeats do it too | [A deadlock in its clean-up](bugs/N3904-watcher-tests-hang-as-they-end.md). | Its connections end first. |
 | `TestNoActClosesAWayBack`, with `-ways.all` | Slowed | N3900, and behind it [N3901](bugs/N3901-first-stamp-dropped-too-early.md) and [N3902](bugs/N3902-rescue-keeps-a-second-stamp.md). | The scenes in which the night returns then passed ten paused runs. |
 | `TestADamagedPrivateCopyIsReadAgainOncePhonesBringItsRoster` | Paused | By the log, a term opened just after its record, and the server could then check all of the copy. | Its scene is made in one term. Ten paused runs passed. |
 | `TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft`, and five like it | Forced | A receipt brings the index only of its own term, so no phone knew of the gap. | After a pause the test gives a phone that index. They pass with a new term before every write. |

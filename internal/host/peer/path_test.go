@@ -21,6 +21,7 @@ type farServer struct {
 	trip   atomic.Int64
 	calls  chan net.Conn
 	closed chan struct{}
+	life   context.Context // its connections are cut when this ends
 }
 
 func (f *farServer) Accept() (net.Conn, error) {
@@ -53,6 +54,7 @@ func (c lateConn) Write(data []byte) (int, error) {
 func (f *farServer) connect(context.Context, string, string) (net.Conn, error) {
 	time.Sleep(time.Duration(f.trip.Load()))
 	near, far := net.Pipe()
+	context.AfterFunc(f.life, func() { far.Close() })
 	select {
 	case f.calls <- lateConn{far, f}:
 		return near, nil
@@ -66,7 +68,7 @@ const farURL = "https://127.0.0.1:1"
 // watchFar starts a leader that gives a key to anyone, and a watcher of the same site that can reach it.
 func watchFar(t *testing.T, trip time.Duration) (*farServer, *Watcher) {
 	id := must(newKit().NewIdentity(rand.Reader))
-	far := &farServer{calls: make(chan net.Conn), closed: make(chan struct{})}
+	far := &farServer{calls: make(chan net.Conn), closed: make(chan struct{}), life: t.Context()}
 	far.trip.Store(int64(trip))
 	cfg := Config{
 		Identity: id.Server, URL: func() string { return "" }, Log: slog.New(slog.DiscardHandler),
@@ -81,8 +83,10 @@ func watchFar(t *testing.T, trip time.Duration) (*farServer, *Watcher) {
 	go web.Serve(tls.NewListener(far, link.ServerTLS(must(id.Leaves(nil, time.Now)).GetCertificate))) //nolint:errcheck // it ends only when it is closed
 	t.Cleanup(func() {
 		watcher.Close()
+		// The connections must have ended first. Close would say farewell on each with a lock held, and simulated time
+		// stands still while anything waits for a lock.
+		time.Sleep(time.Minute)
 		web.Close()
-		time.Sleep(time.Minute) // for the writes that are on their way
 	})
 	return far, watcher
 }
