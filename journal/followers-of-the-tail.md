@@ -1,4 +1,6 @@
-# In a busy hour, only a few phones follow the tail
+# In a busy hour, only a few phones follow the tail: built, and undone
+
+The design below is in `781609d2`. It freed no air, and it gave wrong answers, so it was [taken out](#why-it-was-undone).
 
 ## The problem
 
@@ -24,7 +26,7 @@ After a rebuild every phone's shares went before any phone's pages, and no run r
 | Every app keeps to the period in a busy hour | The cheapest. But a raid could then lose all since the last page, which is about five minutes. |
 | The app decides, from its lists | It cannot know who else follows, and would fetch the tail once as it opens. |
 | Build the page from the loose entries, on the phone | It saves the page, which is the smaller part, and takes a cheap phone seconds. |
-| **The server lets 24 fast phones follow, shared among the wards, and declines the others** | Chosen. As many hold each write with no server. By the sizes above they take about 5 points. |
+| **The server lets 24 fast phones follow, shared among the wards, and declines the others** | Built. As many hold each write with no server. By the sizes above they take about 5 points. |
 
 After an outage, one follower of each ward is sent its pages before any other sync starts. That is about 13 MB, against 66 for everybody's shares.
 
@@ -46,3 +48,17 @@ If the server is lost meanwhile, a patient who then comes from another ward has 
 - **That declining the syncs would free the air that they seemed to take.** That figure was of the drill's first seconds.
 - **That an app which is not yet declined has no reason to fetch summaries.** It does so after any sync that was long, or left out the tail.
 - In the rebuild after 120 s of routine, batches of charts took 11.7 points, against 5.5 before. Older summaries may be the cause. It was not traced.
+
+## Why it was undone
+
+An independent tester (a model) ran it on real processes, with 54 phones and 40 writes a second. With 48 phones, where no sync is declined, each case passed.
+
+| What happened | Why |
+| --- | --- |
+| A move into another ward's taken bed drew no warning. | The form took the list of charts as evidence that it had other wards' entries. |
+| After the server died, a patient who came from another ward had no allergy on the board, and a unit that another ward had given drew only a question. | An app asks its hub only for what came after its list, and for its own ward. |
+| A raid that left one ward lost 704 of 2,846 safe writes, from the last 17 s. Without the change it lost none. | A follower that was put away kept its place for 20 s, and a declined app waited 30 s to ask again. |
+
+So much of the app rests on its having the whole site's last seconds. A design that ends that must first make each of those screens ask for what it needs.
+
+In simulated time the air was 97 to 100% full with it, and as full without. What it did gain is given up: `spread_s` came in one run, and after the server's death apps fetched under 1 point of missed records, against 10.

@@ -138,7 +138,6 @@ type Phone struct {
 	fenceHeard time.Duration // when a server in the highest term last spoke; negative if none has
 	keptAt     time.Duration // what fenceHeard was when the phone was last sent copies to keep, or zero
 	schedule   schedule
-	following  following
 	pruning    pruning
 	ceiling    ceiling
 	purging    purging

@@ -10,18 +10,16 @@ import (
 
 // Status is where a phone stands.
 type Status struct {
-	Self     roster.Member
-	Site     trust.Key
-	Enrolled bool
-	Online   bool // a server of the site has admitted it
-	Syncing  bool
-	// SyncDeclined says that the server is too busy for the syncs of Follow.
-	SyncDeclined bool
-	Busy         bool // a transfer or a write is under way
-	Copying      bool // it is waiting for another phone, or has something to pass on to one
-	Rebuilding   bool // so the server last said
-	NoRoom       bool // the disk takes nothing more
-	Term         event.Term
+	Self       roster.Member
+	Site       trust.Key
+	Enrolled   bool
+	Online     bool // a server of the site has admitted it
+	Syncing    bool
+	Busy       bool // a transfer or a write is under way
+	Copying    bool // it is waiting for another phone, or has something to pass on to one
+	Rebuilding bool // so the server last said
+	NoRoom     bool // the disk takes nothing more
+	Term       event.Term
 	// The outbox, by state.
 	Local, Stamped, SetAside int
 	Unreadable               int    // writes that the disk cannot give just now, which are in none of those
@@ -52,7 +50,6 @@ func (p *Phone) Status() Status {
 	if l := p.link; l != nil && l.welcomed {
 		s.Online = true
 		s.Syncing = l.syncing
-		s.SyncDeclined = p.following.declined
 		s.Rebuilding = l.news.Rebuilding
 		s.Term = l.term
 		s.Self.Revoked = s.Self.Revoked || l.revoked

@@ -54,7 +54,7 @@ func (p *Phone) onSyncSoon() {
 // report says what is on the disk, if the server needs to know.
 func (p *Phone) report(now clock.Now) {
 	l := p.link
-	sync := l.term != 0 && !l.syncing && (p.following.wanted || p.schedule.due(now, p.runStore.Len()))
+	sync := l.term != 0 && !l.syncing && p.schedule.due(now, p.runStore.Len())
 	if !sync && !l.reportDue && !p.roomHasGrown() {
 		return
 	}
@@ -105,7 +105,6 @@ func (p *Phone) nextReport(now clock.Now, sync bool) *wire.Report {
 	}
 	m.Sync = sync
 	if sync {
-		p.following.describe(m.Appetite, now, p.schedule.due(now, p.runStore.Len()))
 		p.sharesMoved = false
 		p.faults.lostSinceReport = false
 		p.foreign.news = false
@@ -140,11 +139,6 @@ func (p *Phone) setDuty(duty event.Spans) {
 }
 
 func (p *Phone) onSynced(now clock.Now, m *wire.Synced) {
-	if m.Declined {
-		p.onSyncDeclined(now)
-		return
-	}
-	p.following.noteSynced()
 	p.link.syncing = false
 	p.link.reportDue = true
 	p.noteSyncInPocket(now)

@@ -175,8 +175,6 @@ type Appetite struct {
 	KeepAll    bool     // it keeps every page readable, and takes no shares
 	CountRoom  int64    // bytes for the directory's counts
 	BatteryLow bool     // it is to be sent only the shares of large bodies that cannot wait
-	Follows    bool     // its app is open, and would sync every few seconds
-	Optional   bool     // it asks for this sync only for that reason, so a busy server may decline
 }
 
 // Ping checks that the other side is there. The server answers with its own.

@@ -124,7 +124,6 @@ type Synced struct {
 	AsOf     int64    // the server's clock when the plan was made, in Unix milliseconds
 	Lean     bool     // it brought only shares, so what the phone can read is no newer than it was
 	More     bool     // there are more shares to send or to cut, so the phone should sync again at once
-	Declined bool     // it was optional, and has brought nothing; no other field is set
 	// Checkpoint is the server's newest, unless the client has it.
 	Checkpoint *checkpoint.Issue
 }

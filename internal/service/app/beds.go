@@ -36,9 +36,6 @@ func (a *App) sharesBed(board []clinic.Summary) func(*clinic.Summary) bool {
 func (a *App) patientsOf(ward string) (patients []*clinic.Summary) {
 	files, site := a.files(), a.site()
 	list, _ := files.List()
-	if !stays.SameWard(ward, a.board.Ward) {
-		a.wantWholeSite()
-	}
 	counted := map[string]bool{}
 	count := func(s *clinic.Summary) {
 		if s != nil && s.OnBoard() && s.InWard(ward) && !counted[record.KeyOf(s.Key)] {

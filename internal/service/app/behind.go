@@ -204,10 +204,7 @@ func (a *App) nextRequests(engine phone.Status) (ask *wire.AskCharts, later bool
 		return ask, true
 	}
 	a.requestLagging(ask, unitsFirst(lagging))
-	if a.requestDoubted(ask); a.keepsToWard(engine) {
-		return ask, false
-	}
-	if len(ask.Charts) > 0 || a.wardNews.aheadOfSyncs {
+	if a.requestDoubted(ask); len(ask.Charts) > 0 || a.wardNews.aheadOfSyncs {
 		return ask, true
 	}
 	if a.requestAlerted(ask); len(ask.Charts) > 0 || a.files().Crowded() || since(a.behind.briefed) < briefEvery {

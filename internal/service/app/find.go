@@ -63,9 +63,6 @@ func (a *App) find(text string) Found {
 	found.Units = a.unitsNamed(text)
 	engine := a.host.Status()
 	found.Lacks = a.boardLacks(engine)
-	if a.wantWholeSite(); found.Lacks == "" && a.awaitsWholeSite(engine) {
-		found.Lacks = phrase.Say("board.unchecked")
-	}
 	for _, bag := range found.Units {
 		if slices.ContainsFunc(bag.Chains, a.files().Behind) {
 			a.fetch(bag.Chains)

@@ -94,7 +94,6 @@ func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 	a.others.folded = make(map[event.Entity]*clinic.Summary, len(last.folded))
 	a.others.stale = map[event.Entity]time.Time{}
 	a.others.wanted = time.Now()
-	a.wantWholeSite()
 	for _, entity := range a.files().PatientsInUse() {
 		if a.board.shows(entity) {
 			continue

@@ -115,9 +115,6 @@ func (a *App) notice(engine phone.Status) {
 		a.pace.heard = time.Now()
 		a.version++
 	}
-	if a.keepsToWard(engine) { // a sync that fell due is not followed by another
-		a.pace.heard = time.Time{}
-	}
 	if !a.engineSaysRebuilding(engine) {
 		a.pace.rebuildSeen = time.Time{}
 	} else if a.pace.rebuildSeen.IsZero() {

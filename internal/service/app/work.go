@@ -37,8 +37,6 @@ type pace struct {
 	elsewhere int
 	// subscribed is the app's version when the engine was last told which topics the screens rest on.
 	subscribed int
-	// siteWanted is when a screen last showed other wards' patients.
-	siteWanted time.Time
 
 	term  event.Term
 	asOf  int64
@@ -216,7 +214,7 @@ func (a *App) keepInTouch(on Occasion, engine phone.Status) {
 		a.askForList(period * 3 / 4)
 	}
 	if on.Visible {
-		a.syncOnScreen()
+		a.host.SyncNow()
 		a.version++ // what a screen says of time is due for a look too
 	}
 }

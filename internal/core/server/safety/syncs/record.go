@@ -44,7 +44,6 @@ func (s *Syncer) Ended(c *clients.Session) {
 	if asked.syncing != nil {
 		p.synced = *asked.syncing
 		asked.syncing = nil
-		s.following.endHaul(c)
 	}
 }
 

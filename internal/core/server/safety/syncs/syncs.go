@@ -1,5 +1,5 @@
 // Package syncs answers the routine syncs by which each phone gets its copy of what is new. It decides whose turn it is
-// (this file, followers.go, sharesfirst.go), which pages a phone is sent to read (sync.go, pages.go), and how much of the unfinished last page goes
+// (this file, sharesfirst.go), which pages a phone is sent to read (sync.go, pages.go), and how much of the unfinished last page goes
 // with them (tail.go, lean.go, refill.go). What a phone must keep is decided by package sharebook.
 //
 // Syncs are most of a site's airtime, and none of them is urgent. So the rules here are mostly ways of not sending
@@ -74,7 +74,6 @@ type Syncer struct {
 	mirrorsWaiting clients.Queue
 	unhinderedAt   time.Duration // when syncs last had no page to wait for
 	stockedAt      time.Duration // when a round last took stock
-	following      following
 
 	sections   delivery.Sources // of the page that is being filled
 	tailCopied int64            // when a phone last got that page, in Unix milliseconds
@@ -174,12 +173,8 @@ func (s *Syncer) Serve(rebuilding func() bool) {
 		return
 	}
 	s.mirrorsWaiting.Serve(func(c *clients.Session) bool { return s.serve(r, c) })
-	if r.rebuilding {
-		return
-	}
-	s.serveFollowers(r)
 	turns := s.freeTurns()
-	if turns <= 0 || s.awaitsFirstCopies() {
+	if r.rebuilding || turns <= 0 {
 		return
 	}
 	s.phonesWaiting.Serve(func(c *clients.Session) bool {
