@@ -89,6 +89,7 @@ type App struct {
 	listed        listed
 	behind        behind
 	wardNews      wardNews
+	sought        sought
 	saving        saving
 	pictures      heldPictures
 	stampedQuery  stampedQuery

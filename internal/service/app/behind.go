@@ -157,12 +157,14 @@ func unitsFirst(charts map[event.Entity]bool) []event.Entity {
 func (a *App) catchUp(engine phone.Status) {
 	if !serving(engine) {
 		a.behind.urgent, a.behind.other = false, false
-		a.fetchMissed()
 		for entity := range a.lagging() {
 			a.files().Reread(entity)
 		}
+		a.seek(a.behind.lackCare...)
+		a.fetchMissed()
 		return
 	}
+	a.sought = sought{}
 	a.noticeLostBatch()
 	a.noticeLosses(engine)
 	if a.behind.settled || a.listed.adopted.IsZero() || a.behind.urgent {
@@ -170,6 +172,10 @@ func (a *App) catchUp(engine phone.Status) {
 	}
 	ask, later := a.nextRequests(engine)
 	a.behind.settled = len(ask.Charts) == 0 && !later
+	a.sendBatch(ask)
+}
+
+func (a *App) sendBatch(ask *wire.AskCharts) {
 	if len(ask.Charts) > 0 {
 		*a.behind.awaits(ask.Urgent) = true
 		a.behind.requested = time.Now()

@@ -83,7 +83,7 @@ var calls = map[string]call{
 	"findCarer":    {mayRead, logsNothing, sure((*App).findCarer)},
 	"bearsOnFlag":  {mayRead, logsNothing, sure((*App).bearsOnFlag)},
 	"shown":        {mayRead, logsNothing, sure((*App).noteShown)},
-	"places":       {mayRead, logsNothing, sure((*App).places)},
+	"places":       {mayRead, logsNothing, asCheck((*check).places)},
 	"reportItems":  {mayRead, logsNothing, atOnce((*App).reportItems)},
 	"siteForms":    {mayRead, logsNothing, plain((*App).siteForms)},
 	"labTests":     {mayRead, logsNothing, atOnce((*App).labTests)},

@@ -80,7 +80,7 @@ func (c *check) once(try func() error) error {
 	return try()
 }
 
-// consult asks the server for a chart that is in doubt, and reports whether it has answered.
+// consult asks the server for a chart that is in doubt, and reports whether it has answered. With no server it asks a hub.
 func (c *check) consult(entity event.Entity) (answered bool) {
 	engine := c.host.Status()
 	if !slices.Contains(c.charts, entity) {
@@ -88,6 +88,7 @@ func (c *check) consult(entity event.Entity) (answered bool) {
 		c.waiting = c.waiting || c.pace.unread > 0
 	}
 	if !serving(engine) {
+		c.waiting = c.seek(entity) || c.waiting
 		return false
 	}
 	said := c.answers[entity]

@@ -78,6 +78,9 @@ func (c *check) confirm(about Scope) (doubts []phrase.Phrase) {
 			doubts = append(doubts, c.doubtsOfUnit(chart.Key)...)
 		}
 	}
+	if about.Ward != "" && c.lacksBeds(about.Ward) {
+		doubts = append(doubts, phrase.Label("lacks.beds", about.Ward))
+	}
 	doubts = append(doubts, c.doubtsOfUnread()...)
 	if about.Harms {
 		doubts = append(doubts, c.doubtOfColleagues(about.Dose, who))

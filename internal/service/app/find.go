@@ -37,8 +37,20 @@ type Found struct {
 	Twin string `json:"twin,omitempty"`
 }
 
-// find looks for patients by wristband, name or alias, and for blood by its donation number.
+// find is search for the screens, which must also say if a name may be missing.
 func (a *App) find(text string) Found {
+	found := a.search(text)
+	if found.Exact || len(found.Units) > 0 {
+		return found
+	}
+	if n := a.lackedNames(len(found.Matches) == 0); n > 0 && len(a.lagging()) == 0 { // or it says that it is behind already
+		found.Lacks = phrase.Join(" ", found.Lacks, phrase.Say("board.behind", "count", n))
+	}
+	return found
+}
+
+// search looks for patients by wristband, name or alias, and for blood by its donation number.
+func (a *App) search(text string) Found {
 	const most = 30
 	cards := a.files().Find(text)
 	isWristband := func(cards []chartcache.Card, key string) bool {

@@ -53,6 +53,7 @@ func (a *App) fetch(entities []event.Entity) {
 			a.ask(entity, engine, askAgain)
 		} else {
 			a.files().Reread(entity)
+			a.seek(entity)
 		}
 	}
 }

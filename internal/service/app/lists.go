@@ -16,13 +16,14 @@ type Places struct {
 	FreeBeds   []string `json:"free_beds"`
 }
 
-func (a *App) places(ward string) Places {
-	p := Places{Wards: a.allWards(), FreeBeds: []string{}}
+// places offers no bed of a ward whose charts it cannot get.
+func (c *check) places(ward string) (Places, error) {
+	p := Places{Wards: c.allWards(), FreeBeds: []string{}}
 	p.HasTheatre = slices.ContainsFunc(p.Wards, surge.IsTheatre)
-	if line, listed := a.beds().Find(ward); listed {
-		p.FreeBeds = surge.Wards{line}.Free(a.patientsOf(ward))[0].Free
+	if line, listed := c.beds().Find(ward); listed && !c.lacksBeds(ward) {
+		p.FreeBeds = surge.Wards{line}.Free(c.patientsOf(ward))[0].Free
 	}
-	return p
+	return p, nil
 }
 
 // drugNames gives the listed drugs that somebody may be typing.

@@ -1,18 +1,46 @@
 package app
 
 import (
+	"time"
+
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
+	"lifeboat/internal/model/event"
 )
 
-// fetchMissed has the engine of an app with no server ask other phones for what that server saved after the last sync.
+// mostSought is how many of the site's last positions an app fetches from a hub for one chart's sake. A hub gives every
+// ward's records at those, which is about 1.5 MB.
+const mostSought = 32 << 10
+
+// sought is the positions that the list names, that no sync brought, and that some chart on the screens may need.
+type sought struct {
+	positions event.Spans
+	grew      time.Time
+}
+
+// fetchMissed has the engine of an app with no server ask other phones for what that server saved after the last sync:
+// all that came after the list, the ward's care, and what has been sought.
 func (a *App) fetchMissed() {
-	if !a.lackedSaved && len(a.wardNews.care) == 0 {
+	files := a.files()
+	a.sought.positions = a.sought.positions.Minus(files.Whole())
+	if !a.lackedSaved && len(a.wardNews.care)+len(a.sought.positions) == 0 {
 		return
 	}
-	files := a.files()
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
 		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted())
-		p.Mesh().WantMissed(now, unreached.Union(a.wardNews.care.Minus(files.Whole())))
+		p.Mesh().WantMissed(now, unreached.Union(a.wardNews.care.Minus(files.Whole())).Union(a.sought.positions))
 	})
+}
+
+// seek has an app with no server fetch the saved care that some charts may lack. It reports whether that is worth waiting for.
+func (a *App) seek(charts ...event.Entity) (coming bool) {
+	var unmet event.Spans
+	for _, chart := range charts {
+		unmet = unmet.Union(a.files().Unmet(chart, mostSought))
+	}
+	if len(unmet.Minus(a.sought.positions)) > 0 {
+		a.sought = sought{positions: a.sought.positions.Union(unmet), grew: time.Now()}
+		a.fetchMissed()
+	}
+	return len(unmet) > 0 && since(a.sought.grew) < patience && a.inTouch()
 }

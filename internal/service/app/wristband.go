@@ -23,7 +23,7 @@ func (c *check) wristband(typed string) (WristbandCheck, error) {
 	result := WristbandCheck{Doubts: []phrase.Phrase{}}
 	entity := patient(typed)
 	c.confirm(Scope{Charts: []event.Entity{entity}}) // a colleague may have just used it
-	if found := c.find(typed); found.Exact {
+	if found := c.search(typed); found.Exact {
 		result.Wearer = found.Matches[0].Key
 		return result, nil
 	}
