@@ -43,3 +43,16 @@ func TestAWriteThatHadNoRelayIsPostedAfterASlowHandshake(t *testing.T) {
 		}
 	}
 }
+
+// A write that was held for review is offered again behind newer ones.
+func TestNoSignatureRidesOnABatchThatEndsWithAnEarlierBootsWrite(t *testing.T) {
+	dose, _ := oneDose{}.OwnWrite(onlyDose)
+	earlier, _ := oneDose{}.OwnWrite(event.ID{Phone: onlyDose.Phone, Counter: 7})
+	for want, writes := range [][]event.Event{{dose, earlier}, {earlier, dose}} {
+		v := New(Config{Self: onlyDose.Phone, Boot: onlyDose.Boot, Secret: memberKey, Phone: oneDose{}})
+		v.Topics, v.server = newBench(t).Topics, &serverLink{postsFor: recentFor}
+		if got := len(v.PostWithSubmit(writes, 0)); got != want {
+			t.Errorf("%d signatures ride on a batch that ends with %v", got, writes[1].ID)
+		}
+	}
+}

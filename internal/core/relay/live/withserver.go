@@ -177,10 +177,11 @@ func (v *View) worthPosting(e *event.Event, siteTime int64) bool {
 }
 
 // PostWithSubmit posts the new writes that the caller is sending to the server to be stamped, by their signatures alone.
-// It leaves to StepServer any that is bare, or that follows one which has yet to be posted.
+// It leaves to StepServer any that is bare, or that follows one which has yet to be posted. The server takes their boot from
+// the last write, so it leaves them all if that is an earlier boot's.
 func (v *View) PostWithSubmit(writes []event.Event, siteTime int64) (signatures []wire.PostSignature) {
 	s := v.server
-	if s == nil || v.skipping() {
+	if s == nil || v.skipping() || len(writes) == 0 || writes[len(writes)-1].ID.Boot != v.cfg.Boot {
 		return nil
 	}
 	for i := range writes {
