@@ -135,6 +135,14 @@ func TestCareIsReadyOnlyOnceAPlantedFaultHasEnded(t *testing.T) {
 				delete(s.phones[99].records, allergy)
 			})
 		}},
+		"the first and the last of a hundred lack an allergy, until each is read": {100, 23, 23, func(s *site) func(float64) {
+			allergy := s.write(ana, 50, "allergy", `{}`)
+			s.show(allergy, 51, s.phones...)
+			return func(second float64) {
+				s.phones[0].records[allergy] = second < 5 || second > 10
+				s.phones[99].records[allergy] = second < 5 || second > 22
+			}
+		}},
 		"a patient is not listed": {3, 7, 7, func(s *site) func(float64) {
 			return func(second float64) { s.phones[1].unlisted = second < 7 }
 		}},

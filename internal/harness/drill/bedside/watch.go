@@ -108,7 +108,14 @@ type watched struct {
 	read    Screen  // the app whose charts were last read in full, at readAt
 	readAt  float64
 	owed    []logbook.Care
-	turn    int // the patient whom it is next asked about
+	turn    int     // the patient whom it is next asked about
+	found   finding // by its audit; it stands until every phone has had one
+}
+
+// A finding is a fault that only a full reading showed.
+type finding struct {
+	fault
+	grave bool
 }
 
 // A Look is the state of the screens at one moment.
@@ -182,7 +189,18 @@ func (w *Watch) Look(ctx context.Context, t float64) {
 		if t < p.heardAt {
 			return nil
 		}
-		fault, grave := view.fault(p, slices.Contains(audits, p))
+		fault, grave := view.fault(p, false)
+		if len(audits) == 0 {
+			p.found = finding{}
+		} else if slices.Contains(audits, p) {
+			found, isGrave := view.fault(p, true)
+			if p.found = (finding{}); fault.sort == "" || isGrave && !grave {
+				p.found = finding{found, isGrave}
+			}
+		}
+		if p.found.sort != "" && !grave {
+			fault, grave = p.found.fault, p.found.grave
+		}
 		counting.Lock()
 		defer counting.Unlock()
 		look.Open++
