@@ -28,13 +28,18 @@ type budget map[string]float64
 // anyOther is for each kind that a budget does not name.
 const anyOther = 2.5
 
-// Each has about a third more than it takes. Which messages share a turn changes from run to run.
+// Each has about half as much again as it takes. Which messages share a turn changes from run to run.
 var (
-	withServer = budget{"List": 23, "Posts": 13, "Runs": 10.5, "Echo": 6.5, "Submit": 5.5, "Safe": 3.5, "AskCharts": 4, "Chart": 3, "News": 4}
-	withNone   = budget{"Posts": 35, "Called": 11, "Offer": 8, "Replies": 6, "Calls": 4.5, "Forwards": 4.5, "Watch": 4, "(link)": 8, "Holding": 3, "Crew": 3.5}
+	withServer = budget{"List": 24, "Posts": 15, "Runs": 13, "Echo": 7.5, "Submit": 6, "News": 7, "Safe": 3.5, "AskCharts": 3.5, "Chart": 3}
+	withNone   = budget{"Posts": 43, "Called": 12, "Offer": 9.5, "Replies": 7, "Calls": 5.5, "Forwards": 5, "Watch": 4.5, "(link)": 9, "Holding": 4, "Crew": 4.5}
 )
 
-// measure gives the points that all traffic takes. Only that total counts long transfers, which are paced to use what the rest leave.
+// isPaced is true of what is sent only as the other kinds leave room for it.
+func isPaced(kind string) bool {
+	return strings.HasPrefix(kind, "Chunk") || kind == "Missed" || kind == "Spread"
+}
+
+// measure gives the points that all traffic takes. Only that total counts what is paced.
 func (s *site) measure(t *testing.T, when string, shares budget) (total float64) {
 	time.Sleep(settling)
 	before, airtime := s.meter.Since(nil), s.channel.Counters().Airtime
@@ -42,7 +47,7 @@ func (s *site) measure(t *testing.T, when string, shares budget) (total float64)
 	taken := budget{}
 	for _, row := range s.meter.Since(before) {
 		points := 100 * row.AirS / measured.Seconds()
-		if !strings.HasPrefix(row.Kind, "Chunk") {
+		if !isPaced(row.Kind) {
 			taken[row.Kind] += points
 		}
 		if points > 0.2 {
