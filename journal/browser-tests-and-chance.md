@@ -111,4 +111,34 @@ The browser tests now choose from a range of their own, below the system's, and 
 | 97, with the whole tree paused | 4 | Two timed a standby across a pause, and now leave pauses out. Two met N3503, on a build before its fix |
 
 Of the seven, one came from an option of the hunt's own (`--test-force-exit`), which also dropped tests and was removed. Three were the tests' faults: a detached element was measured, either of two silent phones could be named, and a finding could come at the second press.
-In the last three a form warned, rightly, because its server had been silent for 3 s. Those tests still assume a server that answers within that time, while the browser runs.
+In the last three a form warned, rightly, because its server had been silent for 3 s. [N3950](bugs/N3950-browser-tests-and-a-silent-server.md) allows for that.
+
+## Counts, with each kind of delay
+
+There are 98 files. The machine's load was 100 to 250 throughout, so none of these runs had CI's quiet.
+
+| Commit | Conditions | Runs of a file | Failed |
+| --- | --- | --- | --- |
+| `2c20eebf` | Plain | 98 | 0 |
+| `2c20eebf` | The whole tree paused for 1 to 3 s, every 3 s on average | 17 | 0 |
+| `2c20eebf` | Each press held for 0.1 to 0.6 s, so that a redrawing can come between its halves | 91 | 0 |
+| `2c20eebf`, `3f8e796a` | The engine's answers, the console's requests and the phone's sends delayed by up to 0.3, 1.3 and 0.25 s | 92 | 0, but see below |
+| `3f8e796a` | `presses`, `mission` and `care`, paused | 30 | 0 |
+| `3f8e796a` | IndexedDB's writes held for 0.25 s, and waits of up to 3 s between steps | 63 | 1: [N3951](bugs/N3951-one-look-for-a-false-worker.md) |
+| `69adb4bb` | Plain, with the first changes for speed | 98 | 0 |
+| `69adb4bb` | `falseapp` with that fix, paused | 10 | 0 |
+| `822628ae` | Paused, and four plain | 102 | 0 |
+| `11dbe157` | Plain | 98 | 0 |
+| `7ef6ff02` | Plain, until time ran out | 58 | 0 |
+
+Five more runs with delays failed through the hunt's own fault: it held the engine's answers behind a link to a hub, which lasts. They passed once that was mended.
+`android/test` passed five times of five, with no pauses.
+
+| Passes | Files |
+| --- | --- |
+| 17 or more | `presses`, `mission`, `care`, `falseapp` |
+| 9 or 10 | `shift`, both of `casualty`, `carried`, `bedside`, `camera`, `copies`, `browserfiles`, `forms`, `standby`, `nearlyfull`, `liveview`, `losses`, `problems` |
+| 4 or 5 | `translations`, `openapi`, `store`, `card`, `fhir` |
+| 6 to 8 | Every other |
+
+`standby` still compares two real durations.

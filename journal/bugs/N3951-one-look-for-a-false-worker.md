@@ -2,7 +2,7 @@
 
 **Found by** a hunt with slow storage and random waits between a test's steps, once, in `falseapp`. **Fixed** in the test.
 
-**It showed** as a changed worker that never took over. The page's state was not kept, so the cause is from reading and from the server's log, and 88 more rounds did not repeat it.
+**It showed** as a changed worker that never took over. The page's state was not kept, so the cause is from reading and from the server's log, and some 90 more rounds did not repeat it.
 
 **Cause.** A browser looks for a new worker by itself, a few seconds after the app opens. The false server was rebuilding for two of those seconds, and then gives out no update.
 Chromium joins a second look to one that is under way, so the test's only look could fail with the browser's.
