@@ -58,8 +58,9 @@ test("a patient's pictures", async (t) => {
     await red.press("Photo");
     await red.press("Record");
     await red.sees("Take a photo first");
+    // Each has a file of its own, since the app may not have read the last one yet.
     for (const side of [300, 400, 500])
-      await red.page.getByLabel("Take a photo").setInputFiles(saved("camera.png", xray(side, "x")));
+      await red.page.getByLabel("Take a photo").setInputFiles(saved(`${side}.png`, xray(side, "x")));
     await eventually(async () => assert.equal(await image(red, "The photo").count(), 3));
     await red.fill({ "What it shows": "Left shin" });
     await assertFits(red.page, "photos-form-en");
