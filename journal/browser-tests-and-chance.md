@@ -129,7 +129,7 @@ There are 98 files. The machine's load was 100 to 250 throughout, so none of the
 | `69adb4bb` | `falseapp` with that fix, paused | 10 | 0 |
 | `822628ae` | Paused, and four plain | 102 | 0 |
 | `11dbe157` | Plain | 98 | 0 |
-| `7ef6ff02` | Plain, until time ran out | 58 | 0 |
+| `7ef6ff02` | Plain, until time ran out | 59 | 1: [N3952](bugs/N3952-one-file-for-three-photos.md) |
 
 Five more runs with delays failed through the hunt's own fault: it held the engine's answers behind a link to a hub, which lasts. They passed once that was mended.
 `android/test` passed five times of five, with no pauses.
