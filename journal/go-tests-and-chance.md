@@ -153,10 +153,10 @@ Each cell is failed runs of whole runs. "Paused" is for 1 to 3 s at a time.
 
 | Package | `2c20eebf` and the first fixes | With the changes for speed, `7e9b6b39` and `4000a983` | Paused, of all those |
 | --- | --- | --- | --- |
-| `e2e` | 2 of 7 | 0 of 4 | 2 |
-| The drill | 0 of 3 | 1 of 4 | 2 |
+| `e2e` | 2 of 7 | 0 of 5 | 2 |
+| The drill | 0 of 3 | 1 of 5 | 3 |
 | The API | 1 of 3 | 0 of 3 | 2 |
-| `check` | 0 of 4 | 0 of 4 | 2 |
+| `check` | 0 of 4 | 0 of 5 | 3 |
 | `serverhost` | 1 of 3 | 0 of 3 | 2 |
 | The fleet | 0 of 3 | 0 of 4 | 2 |
 | The archive, export, referral, workload and history | 0 of 2 each | not run | 1 each |
@@ -167,11 +167,14 @@ Each cell is failed runs of whole runs. "Paused" is for 1 to 3 s at a time.
 | --- | --- | --- | --- |
 | `TestFieldFailures` | Not at all | The product: [a folder stayed locked while a child was starting](bugs/N3903-folder-locked-by-a-starting-child.md). | It is unlocked before it is closed. |
 | `TestAServerIsSeenAgainAfterItsPathHasGrownLong` never ended | Paused, but plain repeats do it too | [A deadlock in its clean-up](bugs/N3904-watcher-tests-hang-as-they-end.md). | Its connections end first. |
+| `TestASnapshotGivesWhatAWholeReplayWouldAfterAnyPowerCut` | Not at all, in a loop | The product: [a start from a snapshot forgot a tombstone's duty](bugs/N3905-deleted-value-returns-after-a-snapshot.md). | It keeps it. |
 | `TestNoActClosesAWayBack`, with `-ways.all` | Slowed | N3900, and behind it [N3901](bugs/N3901-first-stamp-dropped-too-early.md) and [N3902](bugs/N3902-rescue-keeps-a-second-stamp.md). | The scenes in which the night returns then passed ten paused runs. |
 | `TestADamagedPrivateCopyIsReadAgainOncePhonesBringItsRoster` | Paused | By the log, a term opened just after its record, and the server could then check all of the copy. | Its scene is made in one term. Ten paused runs passed. |
 | `TestAPatientWhoseReturnIsMissingIsNotSaidToHaveLeft`, and five like it | Forced | A receipt brings the index only of its own term, so no phone knew of the gap. | After a pause the test gives a phone that index. They pass with a new term before every write. |
 | Four tests in which a phone erases itself | Forced | Each welcome puts off the ping whose answer the phone waits for. | None. Real pauses last 2 s each, and cannot come so often. |
 | The largest picture, and an idle mirror's silence | Forced | We think the same, since each needs some seconds in one term. They were not traced. | None |
+
+Ten runs are too few for a test that takes a second. We looped the files that use simulated time, in 13 packages, for 70 s each, and that found N3905. The other light tests have had no such loop.
 
 We stopped three runs ourselves, and they are not counted. In one, a slowed and forced drill, `TestNoTimeIsSkippedUntilTheScreensAndTheBoardAreRight` was still watching after some minutes. It passed in every other run.
 

@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"hash/crc32"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -135,11 +136,26 @@ func (x *index) restore(snap snapshot) map[label]*segment {
 
 // dropCompacted forgets the keys that are still placed in segments which have gone. Compaction moves every live put, so
 // those keys were deleted, by tombstones that have since gone too.
+//
+// A tombstone in such a segment may have left its duty to a key that was put again. The snapshot does not say which, so the
+// next tombstone of every key reaches back as far as any of those did.
 func (x *index) dropCompacted(gone map[label]*segment) {
+	if len(gone) == 0 {
+		return
+	}
+	since := uint32(math.MaxUint32)
+	for _, seg := range gone {
+		for overruled := range seg.tombstones {
+			since = min(since, overruled.first)
+		}
+	}
 	for key, at := range x.places {
-		if len(gone) > 0 && gone[at.segment.label] != nil {
+		if gone[at.segment.label] != nil {
 			x.forget(key)
 			delete(x.newest, hashOf(key))
+		} else if since < at.since {
+			at.since = since
+			x.places[key] = at
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,5 +124,49 @@ func TestASnapshotHidesNoLostOrShortenedSegment(t *testing.T) {
 			t.Errorf("%s: its key is listed: %v; the damage is %q", name, listed, s.Damage())
 		}
 		storetest.Must(t, s.Close())
+	}
+}
+
+// The key's first value stays in the first segment. Its tombstone is compacted away after the snapshot, since the key is live again.
+func TestAStartFromASnapshotKeepsTheDutyOfACompactedTombstone(t *testing.T) {
+	dir, options := t.TempDir(), Options{SnapshotFrom: 1}
+	s, err := Open(dir, options)
+	storetest.Must(t, err)
+	endSegment := func(other string) {
+		s.Put(other, make([]byte, 5000))
+		storetest.Must(t, s.Sync())
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		s.head = nil
+	}
+	s.Put("key", []byte("old"))
+	endSegment("first")
+	s.Delete("key")
+	endSegment("second")
+	s.Put("key", []byte("new"))
+	endSegment("third")
+
+	s.writing.Lock()
+	s.snapshotNumber = 0
+	s.saveSnapshot(0)
+	second := s.index.segments[1]
+	data, err := s.contents(second.label, nil)
+	s.moving = &compaction{segment: second, rest: slices.Collect(pieces(data, second.salt)), moved: map[string]uint32{}}
+	for err == nil && s.moving != nil {
+		_, err = s.compact(false)
+	}
+	s.folder.closed.Store(true) // so that no later snapshot is made
+	s.writing.Unlock()
+	storetest.Must(t, err)
+	_ = s.CutPower()
+
+	s, err = Open(dir, options)
+	storetest.Must(t, err)
+	s.mu.RLock()
+	reach := s.index.places["key"].since
+	s.mu.RUnlock()
+	storetest.Must(t, s.Close())
+	if reach >= second.number {
+		t.Errorf("its next tombstone would reach back only to segment %d, and be dropped while the old value is still there", reach)
 	}
 }
