@@ -174,8 +174,8 @@ Each cell is failed runs of whole runs. "Paused" is for 1 to 3 s at a time.
 | Four tests in which a phone erases itself | Forced | Each welcome puts off the ping whose answer the phone waits for. | None. Real pauses last 2 s each, and cannot come so often. |
 | The largest picture, and an idle mirror's silence | Forced | We think the same, since each needs some seconds in one term. They were not traced. | None |
 
-Ten runs are too few for a test that takes a second. We looped the files that use simulated time, in 13 packages, for 70 s each, and that found N3905. The other light tests have had no such loop.
+Ten runs are too few for a test that takes a second. We looped the files that use simulated time, in 13 packages, for 70 s each, and that found N3905. Loops of 45 s over 13 whole light packages found nothing more.
 
 We stopped three runs ourselves, and they are not counted. In one, a slowed and forced drill, `TestNoTimeIsSkippedUntilTheScreensAndTheBoardAreRight` was still watching after some minutes. It passed in every other run.
 
-**Left.** The app's tests and Android's were not run. `TestSteadyTrafficKeepsToItsShareOfTheAir` has figures that vary from run to run, and was not repeated. In our one run, two kinds were a sixth under their limits.
+**Left.** The app's tests and Android's were not run. `TestSteadyTrafficKeepsToItsShareOfTheAir` has figures that vary from run to run, and passed the two runs that we made. In the first, two kinds were a sixth under their limits.
