@@ -11,4 +11,6 @@ Asking for them all when the server dies would be simpler, but every app would d
 
 **Test.** `TestAnAppWhoseSyncsAreLateFetchesWhatAScreenNeedsOfAnotherWard`, which also checks that the server's death alone fetches nothing of another ward.
 
-**Cost.** A hub gives whole runs, so the first such need fetches what the late syncs would have brought, once. That is limited to the site's last 32,768 positions: about 1.5 MB, or nine minutes at 60 writes a second. A chart that lacks something older goes on saying that the phone has only part of it. The air that this takes in a full-size outage has not been measured.
+**Cost.** A hub gives whole runs, so the first such need fetches what the late syncs would have brought, once. That is limited to the site's last 32,768 positions: about 1.5 MB, or nine minutes at 60 writes a second. A chart that lacks something older goes on saying that the phone has only part of it.
+
+In the test of the air's budget, 20 to 40 s after the server's death, `Missed` took 21 points against 7 before, and the air was 93% full against 70% (one run each). It is paced, and no other kind passed its share. About one app a second began to seek, once, for about 1,200 positions. Of 38 seeks, 33 were for a chart that had been opened and 5 for a form's check. A hub that could give one chart's records would cost far less, but it holds only sealed runs. A drill on real processes has not been run.

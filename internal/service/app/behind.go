@@ -160,7 +160,7 @@ func (a *App) catchUp(engine phone.Status) {
 		for entity := range a.lagging() {
 			a.files().Reread(entity)
 		}
-		a.seek(a.behind.lackCare...)
+		a.seekWardsCare()
 		a.fetchMissed()
 		return
 	}

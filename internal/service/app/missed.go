@@ -1,6 +1,7 @@
 package app
 
 import (
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -30,6 +31,12 @@ func (a *App) fetchMissed() {
 		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted())
 		p.Mesh().WantMissed(now, unreached.Union(a.wardNews.care.Minus(files.Whole())).Union(a.sought.positions))
 	})
+}
+
+// seekWardsCare leaves the charts that the list gives to the ward until its last news has been fetched, which is most often enough.
+func (a *App) seekWardsCare() {
+	newsIsDue := len(a.wardNews.care.Minus(a.files().Whole())) > 0
+	a.seek(slices.DeleteFunc(slices.Clone(a.behind.lackCare), func(chart event.Entity) bool { return newsIsDue && a.listedHere()[chart] })...)
 }
 
 // seek has an app with no server fetch the saved care that some charts may lack. It reports whether that is worth waiting for.

@@ -104,6 +104,13 @@ func TestAnAppWhoseSyncsAreLateFetchesWhatAScreenNeedsOfAnotherWard(t *testing.T
 				t.Errorf("it draws %q", got)
 			}
 		},
+		"an open chart": func(t *testing.T, w *darkWard, _ offline) {
+			w.bea.chartOf("B-1")
+			w.work(2 * time.Second)
+			if chart := w.bea.chartOf("B-1"); len(chart.Allergies) != 1 {
+				t.Errorf("it has %d allergies, and says %q", len(chart.Allergies), english.Of(chart.Lacks))
+			}
+		},
 		"a patient who is moved in": func(t *testing.T, w *darkWard, chen offline) {
 			chen.write("B-1", "move", `"body":{"ward":"A"}`)
 			useAll(15*time.Second, w.amal, w.bea, chen)
