@@ -91,6 +91,22 @@ export function leave(next) {
   return next ? open(next) : show();
 }
 
+/**
+ * Goes to a screen that takes a while to make, unless the user has gone elsewhere meanwhile.
+ * @param {() => Screen | undefined | Promise<Screen | undefined>} make It gives none if there is nowhere to go.
+ * @param {typeof open} [go]
+ */
+export async function openWhenMade(make, go = open) {
+  const from = current();
+  part("screen").ariaBusy = "true";
+  try {
+    const screen = await make();
+    if (screen && from === current()) await go(screen);
+  } finally {
+    if (from === current()) part("screen").ariaBusy = null;
+  }
+}
+
 /** Leaves this screen, but asks first if that would lose something. */
 function back() {
   const { unrecorded, focus } = current() ?? {};

@@ -74,6 +74,15 @@ test("hurried presses", async (t) => {
     assert.deepEqual(await given(), []);
   });
 
+  await t.test("a form that is slow to open does not cover the screen that was asked for next", async () => {
+    await page.evaluate(holdBack("labTests"));
+    await phone.button("Lab or X-ray").click();
+    await phone.press("Find");
+    await page.evaluate("release()");
+    await answered();
+    assert.equal(await page.locator("#top h1").innerText(), "Find");
+  });
+
   await t.test("a form is not recorded by the second half of the tap that opened it", async () => {
     await phone.record("Order", { Drug: "heparin", IV: true, Once: true, "Amount, with its unit": "5000 units" });
     await page.evaluate(

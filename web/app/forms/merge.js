@@ -2,7 +2,7 @@
 import { fill, h } from "../../common/dom.js";
 import { t, term } from "../../common/messages.js";
 import { call } from "../engine.js";
-import { current, leave } from "../navigation.js";
+import { current, leave, openWhenMade } from "../navigation.js";
 import { button, patientHeading } from "../parts.js";
 import { dotted, reason } from "../words.js";
 import { read, required, text } from "./fields.js";
@@ -125,7 +125,7 @@ export function mergeForm(chart) {
     problem,
     h("button", { class: "primary wide" }, t("merge.compare")),
   );
-  const split = button(t("merge.split_instead"), async () => leave(await splitForm(chart)), "wide");
+  const split = button(t("merge.split_instead"), () => openWhenMade(() => splitForm(chart), leave), "wide");
   const screen = { title: t("chart.merge"), draw: () => [patientHeading(chart), form, split] };
   return screen;
 }

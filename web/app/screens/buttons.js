@@ -1,7 +1,7 @@
 // The buttons that open a patient's forms.
 import { plainForm } from "../forms/plain.js";
 import { descriptors, labelled } from "../kinds.js";
-import { open } from "../navigation.js";
+import { openWhenMade } from "../navigation.js";
 import { careButton } from "../parts.js";
 import { paperScreen } from "./paper.js";
 /** @import { Screen } from "../navigation.js" */
@@ -23,5 +23,5 @@ export function formButtons(chart, screen, others = []) {
   });
   return [...plain, ...others]
     .sort((a, b) => a.place - b.place)
-    .map(({ label, form }) => careButton(label, async () => open(await form())));
+    .map(({ label, form }) => careButton(label, () => openWhenMade(form)));
 }

@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
-import { open } from "../navigation.js";
+import { open, openWhenMade } from "../navigation.js";
 import { button, careButton, empty } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { unitRow } from "./blood.js";
@@ -62,8 +62,10 @@ export function findScreen(ward) {
   /** @param {Event} event */
   async function onsubmit(event) {
     event.preventDefault();
-    const found = await search();
-    if (found?.exact && found.matches[0]) await open(chartScreen(found.matches[0].key));
+    await openWhenMade(async () => {
+      const found = await search();
+      return found?.exact && found.matches[0] ? chartScreen(found.matches[0].key) : undefined;
+    });
   }
 
   const camera = scanner(input, () => open(chartScreen(input.value.trim().slice(0, input.maxLength))));

@@ -4,7 +4,7 @@ import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { registerForm } from "../forms/identity.js";
 import { onePersonForm, rivalText, sortForm, splitForm } from "../forms/split.js";
-import { leave, open } from "../navigation.js";
+import { leave, open, openWhenMade } from "../navigation.js";
 import { button, careButton, section } from "../parts.js";
 import { matchRow } from "./match.js";
 /** @import { ScreenOf } from "../navigation.js" */
@@ -27,7 +27,7 @@ const rivalsCard = (chart, rivals) =>
     h(
       "div",
       { class: "grid" },
-      careButton(t("split.open"), async () => open(await splitForm(chart)), "primary"),
+      careButton(t("split.open"), () => openWhenMade(() => splitForm(chart)), "primary"),
       careButton(t("split.one_person"), () => open(onePersonForm(chart, rivals))),
     ),
   );
@@ -39,7 +39,7 @@ const rivalsCard = (chart, rivals) =>
 const sortButton = (chart, unsorted) =>
   careButton(
     t("split.sort", { n: unsorted.records.length }),
-    async () => open(await sortForm(chart, unsorted)),
+    () => openWhenMade(() => sortForm(chart, unsorted)),
     "primary wide",
   );
 

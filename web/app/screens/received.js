@@ -2,7 +2,7 @@
 import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { continueForm, declineForm } from "../forms/referral.js";
-import { open } from "../navigation.js";
+import { open, openWhenMade } from "../navigation.js";
 import { careButton, section } from "../parts.js";
 /** @import { Chart, Offer } from "../types.js" */
 
@@ -20,7 +20,7 @@ export function receivedSection(chart) {
         "div",
         { class: "grid" },
         careButton(t("referral.decline"), () => open(declineForm(chart, offer)), "quiet"),
-        careButton(t("referral.continue"), async () => open(await continueForm(chart, offer))),
+        careButton(t("referral.continue"), () => openWhenMade(() => continueForm(chart, offer))),
       ),
     );
   return [

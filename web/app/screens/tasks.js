@@ -3,7 +3,7 @@ import { h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { askedFor, resultForm } from "../forms/requests.js";
 import { doneForm } from "../forms/task.js";
-import { open } from "../navigation.js";
+import { open, openWhenMade } from "../navigation.js";
 import { careButton, section } from "../parts.js";
 import { siteNow, span, when } from "../time.js";
 import { dotted } from "../words.js";
@@ -49,7 +49,7 @@ export function taskSection(chart) {
       "div",
       { class: "card task" },
       h("div", {}, taskLines(task)),
-      isRequest(task) && careButton(t("requests.result"), async () => open(await resultForm(chart, task))),
+      isRequest(task) && careButton(t("requests.result"), () => openWhenMade(() => resultForm(chart, task))),
       task.record &&
         careButton(t(isRequest(task) ? "requests.cancel" : "task.done"), () =>
           open(doneForm(chart, task, titleOf(task))),

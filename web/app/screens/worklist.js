@@ -4,7 +4,7 @@ import { t } from "../../common/messages.js";
 import { call } from "../engine.js";
 import { askedFor, resultForm } from "../forms/requests.js";
 import { listStanding } from "../lacks.js";
-import { open } from "../navigation.js";
+import { openWhenMade } from "../navigation.js";
 import { bedOf, triageTag } from "../parts.js";
 import { dotted, nameOf, when } from "../words.js";
 /** @import { Screen } from "../navigation.js" */
@@ -13,7 +13,8 @@ import { dotted, nameOf, when } from "../words.js";
 /** @param {DueRow} request */
 function row(request) {
   const { patient, since = 0 } = request;
-  const onclick = async () => open(await resultForm(await call("chart", { key: patient.key, lines: 0 }), request));
+  const onclick = () =>
+    openWhenMade(async () => resultForm(await call("chart", { key: patient.key, lines: 0 }), request));
   return h(
     "button",
     { class: "row task", onclick },
