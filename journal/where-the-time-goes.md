@@ -196,4 +196,4 @@ Each is one run beside another drill, or on a host that took up to a fifth of th
 ## The next question
 
 What does each kind of message cost in airtime, over the whole outage at full size, and what does each change to the protocol gain by itself?
-One such run takes a quarter of an hour on quiet cores. So the builds that are to be compared run side by side, each on a machine of its own.
+One such run takes a quarter of an hour on quiet cores. So the builds that are to be compared run side by side, each on a machine of its own. [The answer](sparing-the-air.md) has the newer tables.
