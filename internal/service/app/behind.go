@@ -210,7 +210,7 @@ func (a *App) nextRequests(engine phone.Status) (ask *wire.AskCharts, later bool
 		return ask, true
 	}
 	a.requestLagging(ask, unitsFirst(lagging))
-	if a.requestDoubted(ask); len(ask.Charts) > 0 || a.wardNews.aheadOfSyncs {
+	if a.requestDoubted(ask); len(ask.Charts) > 0 || len(a.wardNews.aheadOfSyncs) > 0 {
 		return ask, true
 	}
 	if a.requestAlerted(ask); len(ask.Charts) > 0 || a.files().Crowded() || since(a.behind.briefed) < briefEvery {

@@ -34,8 +34,8 @@ type wardNews struct {
 
 	askedBy *census.List // that the last urgent request named
 
-	// aheadOfSyncs says that other wards' charts are behind only because the pages have yet to come.
-	aheadOfSyncs bool
+	// aheadOfSyncs is the positions of news that no sync has brought yet. Other wards' charts are behind only for want of those.
+	aheadOfSyncs event.Spans
 }
 
 // noteList takes each list that comes, before the chart cache goes by it. A phone's first names nothing that it has.
@@ -98,7 +98,9 @@ func (a *App) followNews(engine phone.Status) {
 	if n.rest.Len() > mostForRest {
 		n.rest = nil
 	}
-	n.aheadOfSyncs = n.aheadOfSyncs && (!a.pace.current() || a.pace.unread > 0)
+	if n.aheadOfSyncs = n.aheadOfSyncs.Minus(read); a.pace.current() && a.pace.unread == 0 {
+		n.aheadOfSyncs = nil
+	}
 	if !serving(engine) || a.listed.adopted.IsZero() {
 		return
 	}
@@ -166,7 +168,7 @@ func (a *App) takeNews(answer *wire.News, list *census.List) {
 	default:
 		n.outlined, n.rest = n.outlined.Minus(answer.Of), n.rest.Minus(answer.Of)
 	}
-	n.aheadOfSyncs = true
+	n.aheadOfSyncs = n.aheadOfSyncs.Union(answer.Of)
 	a.behind.counted, a.behind.settled = false, false
 	a.version++
 }

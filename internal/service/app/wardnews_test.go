@@ -198,3 +198,23 @@ func (s *starvedPhone) playOutage(closed, missesOne bool) {
 	s.hub = s.restartHub(s.hub)
 	s.amal.use(time.Minute, onScreen)
 }
+
+// A sync that ends at the same time of day as the last is not noticed, as while a drill's calendar stands.
+func TestNewsIsNotAheadOfSyncsThatHaveBroughtIt(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		a := w.bea.App
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		read := a.files().Whole()
+		last := read[len(read)-1]
+		unread := event.Spans{{Term: last.Term, From: last.To + 1, To: last.To + 1}}
+		for _, of := range []event.Spans{read, unread} {
+			a.pace.heard = time.Time{}
+			a.takeNews(&wire.News{Of: of, Detail: wire.Everything}, a.newestList())
+			a.followNews(a.host.Status())
+			if got := a.wardNews.aheadOfSyncs; !slices.Equal(got, of.Minus(read)) {
+				t.Errorf("after news of %v, it awaits a sync for %v", of, got)
+			}
+		}
+	})
+}
