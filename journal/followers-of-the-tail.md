@@ -59,6 +59,6 @@ An independent tester (a model) ran it on real processes, with 54 phones and 40 
 | After the server died, a patient who came from another ward had no allergy on the board, and a unit that another ward had given drew only a question. | An app asks its hub only for what came after its list, and for its own ward. |
 | A raid that left one ward lost 704 of 2,846 safe writes, from the last 17 s. Without the change it lost none. | A follower that was put away kept its place for 20 s, and a declined app waited 30 s to ask again. |
 
-So much of the app rests on its having the whole site's last seconds. A design that ends that must first make each of those screens ask for what it needs.
+So much of the app rests on its having the whole site's last seconds. The first two also showed whenever syncs were merely late, and are now fixed (N4010 to N4012).
 
 In simulated time the air was 97 to 100% full with it, and as full without. What it did gain is given up: `spread_s` came in one run, and after the server's death apps fetched under 1 point of missed records, against 10.

@@ -1,6 +1,6 @@
 # Sparing the air: where the time goes now
 
-**`ridgeback-wifi` settles in 88 and 100 s, against a limit of 42.** The build before these changes took 213 and 614 on the same machine and seed. The aims were 60 s to settle, 24 for care, 2 to be seen in an outage and 3 in a rebuild. **None is met.**
+**`ridgeback-wifi` settles in 88, 100 and 227 s, against a limit of 42.** The build before these changes took 213, 614 and 611 on the same machine and seed. The aims were 60 s to settle, 24 for care, 2 to be seen in an outage and 3 in a rebuild. **None is met.**
 
 ## Old and new
 
@@ -9,21 +9,22 @@ The old build is `73014b54`, and the new one `7671136e`. 0.8.0's design under th
 
 | Seconds | Old | New |
 | --- | --- | --- |
-| Screens are right for 10 s, if they may be 8 s behind | 127, 242 | 50, 61 |
-| They stay right, within 3 s: `care_ready_s` | never, 601 | never, 119 |
-| The server's board | 150, 220 | 173, 135 |
-| The backlog is safe | 107, 129 | 51, 58 |
-| Settled | 213, 614 | 88, 100 |
-| The outage's writes are in every ward | never, never | never, never |
-| A colleague's record is seen, p99 | 39, 63 | 11, 32 |
-| A write is copied or safe, p99 | 9.7, 8.2 | 5.9, 6.3 |
-| The server's memory, MiB | 996, 1,092 | 944, 846 |
-| Before the server dies: seen, p99 | 2.8, 1.8 | 1.8, 2.1 |
-| In the outage: seen, p99 | 39, 58 | 2.7, 3.5 |
-| In the outage: copied, p99 | 2.8, 2.8 | 1.8, 1.7 |
-| In the outage: the air in use | 0.90, 0.82 | 0.87, 0.90 |
+| Screens are right for 10 s, if they may be 8 s behind | 127, 242, 325 | 50, 61, 208 |
+| They stay right, within 3 s: `care_ready_s` | never, 601, 602 | never, 119, never |
+| The server's board | 150, 220, 319 | 173, 135, 204 |
+| The backlog is safe | 107, 129, 155 | 51, 58, 127 |
+| Settled | 213, 614, 611 | 88, 100, 227 |
+| The outage's writes are in every ward | never, never, never | never, never, never |
+| A colleague's record is seen, p99 | 39, 63, 18 | 11, 32, 59 |
+| A write is copied or safe, p99 | 9.7, 8.2, 7.0 | 5.9, 6.3, 6.8 |
+| The server's memory, MiB | 996, 1,092, 1,105 | 944, 846, 1,001 |
+| Before the server dies: seen, p99 | 2.8, 1.8, 3.6 | 1.8, 2.1, 1.7 |
+| In the outage: seen, p99 | 39, 58, 53 | 2.7, 3.5, 6.0 |
+| In the outage: copied, p99 | 2.8, 2.8, 2.2 | 1.8, 1.7, 1.8 |
+| In the outage: the air in use | 0.90, 0.82, 0.81 | 0.87, 0.90, 0.85 |
 
-*Never* is not within the 240 s that were watched, or the rebuild if that was longer. The old run of 614 s ended only because the scenario's writes stop at 600. The old build took 133 to 149 s on other seeds and machines, so the gain there would be less.
+*Never* is not within the 240 s that were watched, or the rebuild if that was longer. The old runs of over 600 s ended only because the scenario's writes stop then. The old build took 133 to 149 s on other seeds and machines, so the gain there would be less.
+**The third new run is far worse than the others, and is not explained.** From 25 to 60 s its air was two fifths idle, while the server used more CPU and the apps were at work for up to half of the time. Slow phones' first lists then came after 100 s. Both builds got slower with each run, so the machine may have.
 On seed 40417, which was tuned to, two builds just before the new one settled in 89 and 83 s, and one had care ready at 57.
 
 **The two builds' screens were not judged quite alike.** The old drill read all 180 phones' charts in one look, which stalled the apps and could cause the lapse that it reported. The new one reads eight at a look.
@@ -49,19 +50,19 @@ Times are of each new run, and a dash never came. The last five columns are of t
 
 | Phase | Half, s | 90% | Last | Server: cores of 2; its loop | Its disk is syncing | Air in use; by slow phones | Phones: at work; on the air | Queued for the air |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Connected | 4.9, 4.2 | 7.1, 6.1 | 7.7, 7.7 | 0.48; 0.23 | 38% | 95%; 36% | 11%; 0.5% | 73% |
-| Backlog safe | 47, 34 | 50, 54 | 51, 58 | 0.72; 0.26 | 47% | 87%; 40% | 16%; 0.5% | 28% |
-| First list | 27, 34 | 42, 43 | 46, 55 | 0.72; 0.27 | 45% | 85%; 37% | 17%; 0.5% | 31% |
-| Screen first right | 33, 39 | 44, 49 | 53, 61 | 0.73; 0.26 | 46% | 85%; 38% | 17%; 0.5% | 30% |
-| Screen stays right | 184, 39 | 219, 50 | -, 120 | 1.45; 0.24 | 51% | 86%; 40% | 24%; 0.5% | 29% |
-| Its pages given | 67, 84 | 82, 98 | 83, 99 | 1.08; 0.23 | 57% | 88%; 36% | 12%; 0.5% | 21% |
-| Synced | -, - | -, - | -, - | 1.47; 0.24 | 51% | 86%; 41% | 25%; 0.5% | 29% |
+| Connected | 4.9, 4.2, 4.5 | 7.1, 6.1, 7.3 | 7.7, 7.7, 8.5 | 0.48; 0.23 | 38% | 95%; 36% | 11%; 0.5% | 73% |
+| Backlog safe | 47, 34, 43 | 50, 54, 126 | 51, 58, 127 | 0.72; 0.26 | 47% | 87%; 40% | 16%; 0.5% | 28% |
+| First list | 27, 34, 46 | 42, 43, 102 | 46, 55, 120 | 0.72; 0.27 | 45% | 85%; 37% | 17%; 0.5% | 31% |
+| Screen first right | 33, 39, 64 | 44, 49, 130 | 53, 61, 209 | 0.73; 0.26 | 46% | 85%; 38% | 17%; 0.5% | 30% |
+| Screen stays right | 184, 39, 95 | 219, 50, - | -, 120, - | 1.45; 0.24 | 51% | 86%; 40% | 24%; 0.5% | 29% |
+| Its pages given | 67, 84, 206 | 82, 98, 225 | 83, 99, 226 | 1.08; 0.23 | 57% | 88%; 36% | 12%; 0.5% | 21% |
+| Synced | -, -, - | -, -, - | -, -, - | 1.47; 0.24 | 51% | 86%; 41% | 25%; 0.5% | 29% |
 
 | One request, s | Typical | Slowest 1% |
 | --- | --- | --- |
-| A write is stamped | 0.5, 0.7 | 15, 16 |
-| It is copied or safe | 1.5, 0.9 | 5.9, 6.3 |
-| A record of care is on its whole ward's screens | 2.1, 1.6 | 11, 32 |
+| A write is stamped | 0.5, 0.7, 0.6 | 15, 16, 17 |
+| It is copied or safe | 1.5, 0.9, 0.6 | 5.9, 6.3, 6.8 |
+| A record of care is on its whole ward's screens | 2.1, 1.6, 1.6 | 11, 32, 59 |
 
 The last to connect were fast phones that waited for others. The last with a list, and with a right screen, were nearly all slow ones, which the pacer serves last. The last backlogs and pages were fast phones', and nothing set them apart.
 
@@ -111,6 +112,20 @@ Each is one run on eight cores, with 240 s of outage on seed 40417. The machines
 
 **No change showed by itself, and together they took a third off.** The history gets only what all the rest leave, and screens wait for the slowest of several things.
 
+## Bad channels, and a raid
+
+These are `73014b54` and `781609d2` in turn, three times, on seed 58213 with at most 20,000 events. The second has the followers, which do nothing with no server. Nothing that was promised was lost.
+
+| Seconds at p99 | Old | New |
+| --- | --- | --- |
+| `jam`: copied | 9.2, 8.6, 8.7 | 7.8, 8.2, 7.3 |
+| `jam`: seen | 15, 19, 16 | 13, 14, 13 |
+| `narrow-channel`: copied | 3.6, 4.1, 3.0 | 2.8, 2.7, 2.6 |
+| `narrow-channel`: seen | 156, 128, 134 | 114, 112, 114 |
+
+`raid-in-the-dark`, with 20,000 events, lost 35 writes for good on both the old build and `7671136e`, the oldest of 20 s. That is one run of the new. `raid` had no verdict in 400 s on either.
+**In that run's last 20 s before the raid, the air was 48% full, against 19 to 30 in four old runs.** Offers and forwards took 27 points, at two writes a second. The cause was not traced.
+
 ## What stands in the way
 
 | What | The measurement | What it would take |
@@ -119,7 +134,7 @@ Each is one run on eight cores, with 240 s of outage on seed 40417. The machines
 | **Opened charts** | 11 to 13 s of air, nearly as much as the history's 15. They take 14 to 20 points before the first list, and 8 later. | Fewer than 32 notes for a dose's form, which changes promise 13 |
 | **The first 15 s** | Handshakes, and then posts both to hubs and to the server, leave the backlog under 15 points. The air is a third idle from 20 to 25 s, for a cause that was not traced. | |
 | **The server's board** | When the rebuild ends before the early board is done, it comes up to 85 s after that, with the server using 1.5 of its 2 cores. | The snapshot sooner, or a cheaper fold |
-| **Steady traffic with a server** | In simulated time, 100% of the air against an aim of 40. Other wards' summaries take 25 points, a ward's news 20, pages 12, posts 10, and writes and forms 22. | Screens that ask for other wards' records when they need them, and then [fewer syncs](followers-of-the-tail.md#why-it-was-undone) |
+| **Steady traffic with a server** | In simulated time, 100% of the air against an aim of 40. Other wards' summaries take 25 points, a ward's news 20, pages 12, posts 10, and writes and forms 22. | Screens now ask for other wards' records when they need them, so [fewer syncs](followers-of-the-tail.md#why-it-was-undone) and summaries could be tried again. |
 | **Posts late in an outage** | 26 points in its first minute, and about 40 in its twentieth. My untested guess is that each dose's form fetches all the notes that its chart has had in the outage. | |
 
 `internal/harness/drill/budget` holds each steady kind to about one and a half times what it takes today. Its test of the total is expected to fail.
@@ -132,4 +147,4 @@ Each is one run on eight cores, with 240 s of outage on seed 40417. The machines
 
 ## Not run
 
-500 phones and six weeks were not run on these changes.
+500 phones and six weeks were not run on these changes. Nor was anything at full size after `7671136e`. Since then, [apps fetch other wards' records from their hub](bugs) (N4010 to N4012). In simulated time that takes the air from 68 to 86% full to 91 to 97%, from 20 to 40 s after the server dies.
