@@ -9,7 +9,7 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// mostSought is how many of the site's last positions an app fetches from a hub for one chart's sake. A hub gives every
+// mostSought is how many positions an app asks a hub for at a time, for one chart's sake. A hub gives every
 // ward's records at those, which is about 1.5 MB.
 const mostSought = 32 << 10
 

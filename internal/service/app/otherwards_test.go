@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
 
@@ -125,6 +126,25 @@ func TestAnAppWhoseSyncsAreLateFetchesWhatAScreenNeedsOfAnotherWard(t *testing.T
 		t.Run(name+", from the server", func(t *testing.T) { withLateSyncs(t, screen) })
 		t.Run(name+", from a hub", func(t *testing.T) { withLateSyncsAndNoServer(t, screen) })
 	}
+}
+
+func TestAnAppFetchesAnotherWardsCareHoweverLateItsSyncsWere(t *testing.T) {
+	withLateSyncs(t, func(t *testing.T, w *darkWard, chen offline) {
+		w.writeAll(mostSought+100, func(int) event.Write {
+			return event.Write{Entities: []event.Entity{{Type: "store", Key: "linen"}}, Kind: "count", Body: []byte("{}")}
+		})
+		useAll(2*time.Minute, w.amal, w.bea, chen)
+		w.stop()
+		useAll(30*time.Second, w.amal, w.bea, chen)
+		w.bea.wantBehindOn("B-1")
+		for range 10 {
+			w.bea.chartOf("B-1")
+			w.work(3 * time.Second)
+		}
+		if chart := w.bea.chartOf("B-1"); len(chart.Allergies) != 1 {
+			t.Errorf("it has %d allergies, and says %q", len(chart.Allergies), english.Of(chart.Lacks))
+		}
+	})
 }
 
 func TestNoBedIsTakenToBeFreeWhileItsWardsChartsAreBehind(t *testing.T) {

@@ -19,8 +19,10 @@
 //   - An app that missed saved records gets them from its hub, at 256 kB a second for all who ask, and doubts every dose
 //     meanwhile. It goes on doubting, and says why, if no phone in touch has them, or if a later server than its last has saved
 //     any.
-//   - An app whose syncs were late gets other wards' records only when a screen or a form needs them, and only from among the
-//     site's last 32,768. If a chart lacks an older one, the app says that it has only part of it.
+//   - An app whose syncs were late gets other wards' records only when a screen or a form needs them, the newest first. Until
+//     they have come, it says that it has only part of the chart.
+//   - Of the records from before an app's first sync, and of a patient who has come back, it gets only those among the site's
+//     last 32,768.
 //   - A late app gets a chart's newest 512 doses and 512 other records, and 2,048 each of blood and of arrivals and departures.
 //     It says when there were more.
 package missed

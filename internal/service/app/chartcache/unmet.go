@@ -6,15 +6,23 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Unmet gives the positions, among so many of the list's last, that have not been read and may have care of a chart.
+// Unmet gives up to so many positions that have not been read, and may have care of a chart. They are the newest such, so a
+// caller that has read them is given older ones, until the chart's tally shows that it has all its care.
+//
+// That search goes back only through what the phone's syncs have skipped, and among the list's last positions. To look
+// further, or for a past that no tally can show to be complete, could take the site's whole history.
 func (c *Cache) Unmet(entity event.Entity, most int) event.Spans {
-	var since event.Position
-	if !c.MayHavePast(entity) {
-		if since = c.Card(entity).Vouched; !c.LacksCare(entity) {
-			return nil
-		}
+	listed, read := c.list.Header.Held, c.read.Held.Whole
+	searched := lastOf(listed, most)
+	switch {
+	case c.MayHavePast(entity):
+		return searched.Minus(read)
+	case !c.LacksCare(entity):
+		return nil
+	case len(read) > 0:
+		searched = searched.Union(after(listed, read[0].First()))
 	}
-	return after(lastOf(c.list.Header.Held, most), since).Minus(c.read.Held.Whole)
+	return lastOf(after(searched, c.Card(entity).Vouched).Minus(read), most)
 }
 
 // lastOf gives up to so many of the last of some positions.
