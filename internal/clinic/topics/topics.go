@@ -18,13 +18,13 @@ import (
 // The topics that every open app subscribes to.
 var (
 	// Patients has the records that say who is in care, and under which name and wristband. Find needs them.
-	Patients = post.NewTopic(post.Wide, "patients")
+	Patients = post.NewTopic(post.Site, "patients")
 	// Blood has every record of every unit.
-	Blood = post.NewTopic(post.Wide, "blood")
+	Blood = post.NewTopic(post.Site, "blood")
 )
 
 // Requests has what every ward asks of the laboratory and X-ray, and the answers. Only an app that shows a worklist subscribes.
-var Requests = post.NewTopic(post.Wide, "requests")
+var Requests = post.NewTopic(post.Site, "requests")
 
 // Ward has the records that bring a patient to a ward.
 func Ward(name string) post.Topic { return post.NewTopic(post.Wide, "ward "+stays.WardKey(name)) }

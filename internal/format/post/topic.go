@@ -17,7 +17,8 @@ type Class uint32
 const (
 	Routine   Class = iota // one chart's notes and vital signs, of which only the latest matter
 	Chart                  // one chart's doses, its urgent vital signs, or its other records of care
-	Wide                   // records of many charts
+	Wide                   // records of many charts, for one ward
+	Site                   // records of many charts, for every ward
 	classBits = 2
 	facetBits = 2
 	lowBits   = classBits + facetBits

@@ -47,6 +47,8 @@ type Watch struct {
 	// Add has the topics that are the most pressing, in order, and those of which the sender has posts. AddBlank has the rest.
 	Add            []Digest
 	AddBlank, Drop post.Topics
+	// OnScreen has the site-wide topics that staff have open. A hub that is short of air does not hold those back.
+	OnScreen []post.Topic
 	// Lacks is how far back, in milliseconds, a server is to send the posts of these topics. Zero is as far as it can.
 	Lacks int64
 	// Shown has the marks of writes that the sender's last server has shown it. A hub need not send those again.
@@ -93,7 +95,7 @@ type Posts struct {
 	Bridged            bool     // the sender is a hub that exchanges new posts with a server
 	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
 	Current  bool
-	CaughtUp bool   // every topic is done, whether or not it was named in Done
+	CaughtUp bool   // every topic of a chart's care or of a ward is done, whether or not it was named in Done
 	News     []byte // a PostsNews, compressed in a stream of its own; empty in most batches
 }
 

@@ -48,7 +48,7 @@ func (v *View) postOwnWrites(o Offering) {
 	newest := v.newestCounter(outbox)
 	room := writesAtOnce
 	if !v.hub {
-		room -= len(v.uplink.feed.late)
+		room -= v.uplink.feed.countLate()
 	}
 	for _, r := range slices.Backward(outbox.Minus(a.posted).Minus(v.leftTo(o))) {
 		for counter := r.To; counter >= r.From; counter-- {

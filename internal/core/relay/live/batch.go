@@ -29,6 +29,7 @@ const (
 // sendBatches sends each peer what is due. One that has been served goes to the back of the line.
 func (v *View) sendBatches() {
 	v.measureWindow()
+	v.measureDelay()
 	var served []*peer
 	for _, p := range v.peers {
 		v.acknowledge(p)
@@ -48,15 +49,19 @@ func (v *View) sendBatches() {
 // serve reports whether it sent a batch for which the window had room.
 func (v *View) serve(p *peer) bool {
 	f := &p.feed
-	if !f.owesAnswer && !f.owesWord() && !f.waiting() || v.lapsed(p) && !f.owesAnswer || v.holdsBack(p) {
+	if !f.owesAnswer && !f.owesWord() && !f.waiting() || v.lapsed(p) && !f.owesAnswer {
+		f.heldSince = 0
 		return false
 	}
-	if f.slotAt == 0 {
+	if f.slotAt == 0 { // its period runs while it waits for the window
 		f.slotAt = v.nextSlot(p)
+	}
+	if v.waitsForWindow(p) {
+		return false
 	}
 	due := v.time.Now >= f.slotAt
 	withNews := v.hasRoomForNews(p)
-	withBacklog := f.hasBacklog() && !f.flight.awaited && (f.urgent && withNews || v.hasRoomForBacklog())
+	withBacklog := f.hasBacklogTo(v.lowestSent()) && !f.flight.awaited && (f.urgent && withNews || v.hasRoomForBacklog())
 	hasNews := len(f.fresh)+len(f.cut) > 0 || f.owesWord() && v.current(p) || f.owesAnswer
 	answers := f.owesAnswer && (f.hurried || !v.hub || v.quiet() || !withNews)
 	if !answers && (!due || !hasNews || !withNews) && (!withBacklog || !due && (!f.pulled || !f.hasItems() && !v.quiet())) {
@@ -64,7 +69,7 @@ func (v *View) serve(p *peer) bool {
 	}
 	var posts []post.Post
 	if withNews || withBacklog || v.calls.relayed.Has(p) { // a form is waiting for the last
-		posts = f.takeFresh(v.batchRoom(freshBytes))
+		posts = f.takeFresh(v.batchRoom(freshBytes), v.lowestSent())
 	}
 	if v.callsMayJoin(p) {
 		v.sendCalls(p)
@@ -75,13 +80,15 @@ func (v *View) serve(p *peer) bool {
 }
 
 // backlogRoom is how many bytes of a peer's backlog its batch may have. News can keep the window over half full for as
-// long as the site is busy. So some of a backlog also goes with each turn's news, unless first copies need the air.
+// long as the site is busy. So some of a backlog also goes with each turn's news.
 func (v *View) backlogRoom(p *peer, itsTurn, withNews bool) int {
 	f := &p.feed
 	switch {
+	case (itsTurn || withNews) && v.delay >= formsFailAfter && !v.jammed() && f.hasBacklogTo(wardCare): // its next turn is a long way off
+		return backlogBytes
 	case itsTurn && (v.hub || f.pulled):
 		return v.batchRoom(backlogBytes)
-	case itsTurn, withNews && v.hub && f.hasBacklog() && !v.congested && !v.Narrowed():
+	case itsTurn, withNews && v.hub && f.hasBacklogTo(v.lowestSent()):
 		return smallBatchBytes
 	}
 	return 0
@@ -134,7 +141,7 @@ func (v *View) skipping() bool { return v.Shortcuts.Skipping != nil && v.Shortcu
 // still catching up on. A hub answers for every topic, so it must have them all first.
 func (v *View) current(p *peer) bool {
 	f := &p.feed
-	return len(f.fresh)+len(f.late)+len(f.cut) == 0 && (!f.all || len(f.backlogs) == 0)
+	return len(f.fresh)+f.countLate()+len(f.cut) == 0 && (!f.all || len(f.backlogs) == 0)
 }
 
 // sendBatch sends some new posts, and whatever else the peer is owed.
@@ -144,10 +151,10 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 	f.fetch = nil
 	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged()}
 	if withBacklog {
-		posts = f.takeBacklog(posts, backlogRoom)
+		posts = f.takeBacklog(posts, backlogRoom, v.lowestSent())
 	}
 	news.Done = f.takeDone(&v.pool)
-	batch.CaughtUp = len(f.backlogs) == 0 && len(f.cut) <= wire.MaxTopics
+	batch.CaughtUp = !slices.ContainsFunc(f.backlogs, func(b backlog) bool { return b.priority == wardCare }) && len(f.cut) <= wire.MaxTopics
 	news.Cut = f.takeCut()
 	if !v.onServer {
 		p.out.posts.Short = !v.hub // a member posts little, and its hub has hundreds like it
@@ -175,7 +182,7 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 		v.count(f, topicsBytes)
 	}
 	if len(posts) > 0 || v.hub && (v.shortOfAir || f.owesYours) {
-		batch.Ack = v.charge(f, len(batch.Signatures)+len(batch.Packed)+len(batch.News), p.calls.sentAt == v.time.Now, withBacklog && f.hasBacklog())
+		batch.Ack = v.charge(f, len(batch.Signatures)+len(batch.Packed)+len(batch.News), p.calls.sentAt == v.time.Now, withBacklog && f.hasBacklogTo(v.lowestSent()))
 	}
 	f.owesAnswer, f.owesYours, f.hurried = false, false, false
 	if len(f.fresh) == 0 { // posts that the window has held back stay due
@@ -191,10 +198,16 @@ func (v *View) batchRoom(usual int) int {
 	return min(usual, max(smallBatchBytes, v.windowSize()/5))
 }
 
-// takeFresh gives a batch's worth of a peer's news. The rest counts as late.
-func (f *feed) takeFresh(room int) []post.Post {
-	posts, overflow, _ := takePosts(nil, f.fresh, room)
-	f.fresh, f.late = nil, append(f.late, overflow...)
+// takeFresh gives a batch's worth of a peer's news, down to some priority. The rest counts as late.
+func (f *feed) takeFresh(room int, lowest priority) (posts []post.Post) {
+	for _, it := range f.fresh {
+		if room > 0 && f.priorityOfPost(it) <= lowest {
+			posts, room = append(posts, it.post), room-len(it.post)
+		} else {
+			f.queue(it, false)
+		}
+	}
+	f.fresh = nil
 	return posts
 }
 
@@ -208,15 +221,24 @@ func takePosts(posts []post.Post, items []*Item, room int) ([]post.Post, []*Item
 	return posts, items, room
 }
 
-// takeBacklog adds one batch's worth of the late posts and the backlogs. Late posts go first unless staff are waiting for a chart.
-func (f *feed) takeBacklog(posts []post.Post, room int) []post.Post {
-	if !f.urgent {
-		posts, f.late, room = takePosts(posts, f.late, room)
+// takeBacklog adds one batch's worth of the late posts and the backlogs, down to some priority. Late posts go first unless
+// staff are waiting for a chart.
+func (f *feed) takeBacklog(posts []post.Post, room int, lowest priority) []post.Post {
+	takeLate := func(p priority) { posts, f.late[p], room = takePosts(posts, f.late[p], room) }
+	takeBacklogs := func(p priority) {
+		for i := 0; i < len(f.backlogs) && room > 0; i++ {
+			if b := &f.backlogs[i]; b.priority == p {
+				posts, b.items, room = takePosts(posts, b.items, room)
+			}
+		}
 	}
-	for i := 0; i < len(f.backlogs) && room > 0; i++ {
-		posts, f.backlogs[i].items, room = takePosts(posts, f.backlogs[i].items, room)
+	for p := range lowest + 1 {
+		if f.urgent {
+			takeBacklogs(p)
+		}
+		takeLate(p)
+		takeBacklogs(p)
 	}
-	posts, f.late, _ = takePosts(posts, f.late, room)
 	return posts
 }
 

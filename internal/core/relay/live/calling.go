@@ -55,11 +55,11 @@ func (v *View) callsMayJoin(p *peer) bool {
 	return len(p.calls.calls) > 0 && v.time.Now-p.calls.sentAt >= v.callPeriod()/2 && !v.holdsBack(p)
 }
 
-// sendCalls leaves out those whose forms have stopped waiting.
+// sendCalls leaves out those whose forms have stopped waiting, or will have before the answers come.
 func (v *View) sendCalls(p *peer) {
 	m := &wire.Calls{}
 	for _, c := range p.calls.calls {
-		if v.time.Now-c.since < formWaits {
+		if v.time.Now-c.since < formWaits && v.delay < formsFailAfter {
 			m.Calls = append(m.Calls, c.Call)
 		}
 	}

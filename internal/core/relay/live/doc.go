@@ -27,7 +27,7 @@
 //	author.go  posting the phone's own writes
 //	watch.go   a subscriber's side of a link; screens.go is what the app asks of it
 //	feed.go    the other side; batch.go decides what goes in each batch
-//	window.go  how much may be on the air at once
+//	window.go  how much may be on the air at once; priority.go is what waits when that is too little
 //	server.go  a server as the relay; withserver.go is the phone's side of that, and the bridge
 //	shown.go   sparing a phone the posts that its last server had shown it
 //	heard.go   who has been heard, and when
@@ -44,6 +44,8 @@
 //     its stamped copy comes.
 //   - With a server, these come only with the next sync: a write from the API, a record of over 32 KiB, all but the last 32 of
 //     a burst from one phone, and another ward's arrivals and blood.
+//   - On a channel that is too narrow for everything, a hub sends each ward's own care first. It then calls nobody for a form,
+//     and holds back notes and vital signs, and then other wards' arrivals and blood, unless a unit is open. Doses are in doubt meanwhile.
 //   - A phone that cannot reach the server is still shown its colleagues' care, if its hub can. It counts them as unheard.
 //   - A hub cannot forge or alter a record. If it withholds a dose or an allergy, a dose's form says so, since each phone in
 //     use proves a list to it, and each that is put away signs a list of its last 16. A board or a chart shows only the second.

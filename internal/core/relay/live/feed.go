@@ -1,7 +1,6 @@
 package live
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,16 +21,17 @@ const (
 
 // A feed is a peer's subscription here, and what is waiting to be sent to it.
 type feed struct {
-	started bool
-	all     bool
-	topics  map[post.Topic]bool
-	phones  []event.PhoneID
-	read    uint32        // the number of its last Watch
-	askedAt time.Duration // when that came, by Time.Running
+	started  bool
+	all      bool
+	topics   map[post.Topic]bool
+	onScreen []post.Topic // as in its last Watch
+	phones   []event.PhoneID
+	read     uint32        // the number of its last Watch
+	askedAt  time.Duration // when that came, by Time.Running
 
-	fresh    []*Item   // news, which goes in the next batch
-	late     []*Item   // posts that are not news, or did not fit; they go at a backlog's pace
-	backlogs []backlog // the most pressing first
+	fresh    []*Item             // news, which goes in the next batch
+	late     [priorities][]*Item // posts that are not news, or did not fit; they go at a backlog's pace
+	backlogs []backlog           // the most pressing first
 	cut      map[post.Topic]bool
 	fetch    []wire.Digest
 	shown    map[uint64]bool // as in its Watch, until it drops a topic
@@ -43,22 +43,20 @@ type feed struct {
 	hasOutside  map[wire.Outside]bool // those that it has been sent, or has sent
 	hasSearched event.Spans           // likewise
 
-	sentAt time.Duration // when it was last sent a batch
-	slotAt time.Duration // when its next batch is due; zero while nothing waits
-	flight flight
-	pulled bool // it has acknowledged a batch, or asked for a new topic
-	urgent bool // staff are waiting for that topic, so its first batch is not paced
+	sentAt    time.Duration // when it was last sent a batch
+	slotAt    time.Duration // when its next batch is due; zero while nothing waits
+	heldSince time.Duration // by Time.Running, since when the window has held that batch back; zero if it has not
+	flight    flight
+	pulled    bool // it has acknowledged a batch, or asked for a new topic
+	urgent    bool // staff are waiting for that topic, so its first batch is not paced
 }
 
 // A backlog is the posts of a topic that a peer lacked when it subscribed.
 type backlog struct {
-	topic post.Topic
-	items []*Item // the oldest first
-	quiet bool    // the peer is not told when this one is done, but only when all are
-}
-
-func (b backlog) rank() int {
-	return slices.Index([]post.Class{post.Chart, post.Wide, post.Routine}, b.topic.Class())
+	topic    post.Topic
+	priority priority
+	items    []*Item // the oldest first
+	quiet    bool    // the peer is not told when this one is done, but only when all of its ward's care is
 }
 
 func (f *feed) wants(it *Item) bool {
@@ -69,7 +67,8 @@ func (f *feed) queue(it *Item, fresh bool) {
 	if fresh && len(f.fresh) < maxFresh {
 		f.fresh = append(f.fresh, it)
 	} else {
-		f.late = append(f.late, it)
+		p := f.priorityOfPost(it)
+		f.late[p] = append(f.late[p], it)
 	}
 }
 
@@ -85,10 +84,20 @@ func (f *feed) owesWord() bool { return f.owesHeard || f.owesOutside || len(f.ow
 
 // hasItems reports whether some backlog has a post in it.
 func (f *feed) hasItems() bool {
-	return len(f.late) > 0 || slices.ContainsFunc(f.backlogs, func(b backlog) bool { return len(b.items) > 0 })
+	return f.countLate() > 0 || slices.ContainsFunc(f.backlogs, func(b backlog) bool { return len(b.items) > 0 })
 }
 
-func (f *feed) hasBacklog() bool { return len(f.late)+len(f.backlogs) > 0 }
+func (f *feed) countLate() int {
+	return len(f.late[wardCare]) + len(f.late[siteWide]) + len(f.late[routine])
+}
+
+func (f *feed) hasBacklog() bool { return f.countLate()+len(f.backlogs) > 0 }
+
+// hasBacklogTo is hasBacklog, down to some priority.
+func (f *feed) hasBacklogTo(lowest priority) bool {
+	return slices.ContainsFunc(f.late[:lowest+1], func(late []*Item) bool { return len(late) > 0 }) ||
+		slices.ContainsFunc(f.backlogs, func(b backlog) bool { return b.priority <= lowest })
+}
 
 func (f *feed) waiting() bool { return len(f.fresh)+len(f.cut) > 0 || f.hasBacklog() }
 
@@ -112,7 +121,9 @@ func (f *feed) dropLost(p *pool) {
 		}
 		return true
 	}
-	f.late = slices.DeleteFunc(f.late, lost)
+	for p := range f.late {
+		f.late[p] = slices.DeleteFunc(f.late[p], lost)
+	}
 	for i := range f.backlogs {
 		f.backlogs[i].items = slices.DeleteFunc(f.backlogs[i].items, lost)
 	}
@@ -132,13 +143,12 @@ func (f *feed) catchUp(p *pool, digests []wire.Digest) (behind []post.Topic) {
 		named[d.Topic] = true
 		lacked, hasMore := p.compare(d)
 		lacked = slices.DeleteFunc(lacked, func(it *Item) bool { return f.shown[it.mark] })
-		first = append(first, backlog{topic: d.Topic, items: lacked, quiet: len(first) >= toldWhenDone})
+		quiet := len(first) >= toldWhenDone && (f.all || priorityOf(d.Topic) == wardCare)
+		first = append(first, backlog{topic: d.Topic, priority: f.priorityOf(d.Topic), items: lacked, quiet: quiet})
 		if hasMore {
 			behind = append(behind, d.Topic)
 		}
 	}
-	// The rest came in no order. A ward's own care goes ahead of the whole site's blood and arrivals.
-	slices.SortStableFunc(first[min(len(first), toldWhenDone):], func(a, b backlog) int { return cmp.Compare(a.rank(), b.rank()) })
 	f.backlogs = slices.Concat(first, slices.DeleteFunc(f.backlogs, func(b backlog) bool { return named[b.topic] }))
 	f.pulled = true
 	return behind
@@ -149,7 +159,8 @@ func validDigests(digests []wire.Digest) bool {
 }
 
 func validWatch(w *wire.Watch) bool {
-	return validDigests(w.Add) && max(len(w.AddBlank), len(w.Drop)) <= wire.MaxTopics && max(len(w.AddPhones), len(w.DropPhones)) <= wire.MaxHeard && len(w.Shown) <= wire.MaxShown
+	return validDigests(w.Add) && max(len(w.AddBlank), len(w.Drop)) <= wire.MaxTopics && max(len(w.AddPhones), len(w.DropPhones)) <= wire.MaxHeard &&
+		len(w.Shown) <= wire.MaxShown && len(w.OnScreen) <= toldWhenDone
 }
 
 func (v *View) onWatch(p *peer, w *wire.Watch) error {
@@ -226,6 +237,7 @@ func (v *View) subscribeToAll(f *feed, w *wire.Watch) {
 
 func (v *View) changeTopics(f *feed, w *wire.Watch) error {
 	f.noteShown(w)
+	f.noteOnScreen(w.OnScreen)
 	for _, topic := range w.Drop {
 		delete(f.topics, topic)
 	}

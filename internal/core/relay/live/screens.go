@@ -136,7 +136,7 @@ func (v *View) answered(q question) bool {
 // Waiting counts the posts that are queued for other phones.
 func (v *View) Waiting() (posts int) {
 	for _, p := range v.peers {
-		posts += len(p.feed.fresh) + len(p.feed.late)
+		posts += len(p.feed.fresh) + p.feed.countLate()
 		for _, b := range p.feed.backlogs {
 			posts += len(b.items)
 		}

@@ -86,6 +86,7 @@ type Situation struct {
 	SiteTime   int64                       // in Unix milliseconds
 	Rush       bool                        // the phones have just lost their server, and their handshakes and first copies need the air
 	Congested  bool                        // the phone's copies, or its members', are being held up
+	Busy       bool                        // as a hub, it passes on so many new writes that those alone can fill a channel
 	ShortOfAir bool                        // copies have lately been held up, at this hub or the phone's own
 	Standby    bool                        // so many phones have dialled this one that it should be ready to take over from their hub
 	Members    int                         // how many have
@@ -110,6 +111,7 @@ type View struct {
 
 	serverless bool // no server relays for the phone
 	congested  bool
+	busy       bool
 	shortOfAir bool
 	unservedAt time.Duration // by Time.Running, when the phone last had no server at all
 	keepUntil  time.Duration
@@ -138,6 +140,7 @@ type View struct {
 	screens  screens
 	shown    shownPosts
 	window   window
+	delay    time.Duration // the longest that the window has held back any member's batch
 }
 
 // A peer is the phone at the other end of a link.
@@ -271,7 +274,7 @@ func (v *View) Step(s Situation) {
 	}
 	v.window.crowded = crowded
 	v.serverless, v.congested = s.Serverless || v.staysWithHub(), s.Congested
-	v.shortOfAir = s.ShortOfAir
+	v.shortOfAir, v.busy = s.ShortOfAir, s.Busy
 	v.outside.due = v.outside.due || !v.serverless
 	v.keepWatch(s)
 	if !v.active() {

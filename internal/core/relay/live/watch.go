@@ -38,6 +38,7 @@ type watch struct {
 	renewAt     time.Duration
 	putOff      bool // that time has been moved once
 	topics      map[post.Topic]*coverage
+	onScreen    []post.Topic // as in the last Watch
 	phones      []event.PhoneID
 	phonesAsked uint32 // the number of the Watch that last added any
 	version     int    // of the screens' wishes, when they were last sent
@@ -161,9 +162,15 @@ func (v *View) renewWatch(p *peer, stagger time.Duration) {
 		v.describeChanges(w, message)
 		v.describePhones(w, message)
 	}
-	if message.Ask || message.Adds() || len(message.AddPhones) > 0 {
+	if message.Ask || message.Adds() || len(message.AddPhones) > 0 || v.opensSiteWide(w) {
 		v.sendWatch(p, message)
 	}
+}
+
+// opensSiteWide reports whether staff have opened a site-wide topic, and the hub may be holding that back.
+func (v *View) opensSiteWide(w *watch) bool {
+	isNew := func(topic post.Topic) bool { return !slices.Contains(w.onScreen, topic) }
+	return !v.hub && slices.ContainsFunc(v.screens.siteWideOnScreen(), isNew)
 }
 
 // describeChanges puts in the next Watch how the screens' wishes differ from the subscription.
@@ -216,7 +223,8 @@ func (v *View) sendWatch(p *peer, message *wire.Watch) {
 		}
 		p.feed.owesHeard, p.feed.owesAnswer = v.author.done, v.author.done
 	}
-	message.Hurry = v.time.Now < v.hurryUntil
+	w.onScreen = v.screens.siteWideOnScreen()
+	message.OnScreen, message.Hurry = w.onScreen, v.time.Now < v.hurryUntil
 	message.Number, message.Clock, message.All, message.Serverless = w.sent, v.clock.Milliseconds(), v.hub, v.serverless
 	v.cfg.Send(p.Link, message)
 }
@@ -268,7 +276,7 @@ func (v *View) takeAnswer(p *peer, batch *wire.Posts, news *wire.PostsNews) {
 		w.current, w.currentAt = batch.Read, v.time.Running
 	}
 	for topic, c := range w.topics {
-		c.done = c.done || batch.Read >= c.asked && (batch.CaughtUp || slices.Contains(news.Done, topic))
+		c.done = c.done || batch.Read >= c.asked && (batch.CaughtUp && priorityOf(topic) == wardCare || slices.Contains(news.Done, topic))
 	}
 	if news.Yours != nil && !v.hub {
 		v.author.resume(news.Yours)

@@ -42,6 +42,8 @@ const (
 	// burst, which links that are only slow to answer would otherwise hold up.
 	quietRate  = 16 << 10
 	quietBurst = 192 << 10
+	// In a jam even that rate holds up first copies, so it is this many times less. What still goes shows when the jam is over.
+	jamFactor = 8
 	// A peer holds up the others no longer once it has taken this long, or a batch that was sent this much later has been
 	// acknowledged. It has most likely left reach.
 	ackWithin   = 2 * time.Second
@@ -120,7 +122,7 @@ func (v *View) setWindow(size int) {
 	v.window.closed, v.window.closedAt = max(v.wholeWindow()-size, 0), v.time.Running
 }
 
-// windowSize may be nothing. The relay still sends at quietRate.
+// windowSize may be nothing. The relay still sends at quietRate, or at a part of that in a jam.
 func (v *View) windowSize() int {
 	whole := v.wholeWindow()
 	opened := int(float64(whole) * min(float64(v.time.Running-v.window.closedAt)/float64(opensIn), 1))
@@ -137,6 +139,9 @@ func (v *View) Backlogged() bool {
 	belowRate := v.window.quietAt < v.time.Now+quietBurstLasts
 	return v.hub && !v.skipping() && !belowRate && v.window.inFlight >= v.windowSize()
 }
+
+// jammed reports whether first copies may need the whole channel: they are many, they are late, and batches are slow too.
+func (v *View) jammed() bool { return v.congested && v.busy && v.window.trip > 2*promptAck }
 
 // quiet reports whether the relay has lately sent too little to matter.
 func (v *View) quiet() bool { return v.skipping() || v.window.quietAt < v.time.Now+quietBurstLasts/2 }
@@ -182,6 +187,9 @@ func (v *View) count(f *feed, bytes int) {
 	w := &v.window
 	w.unasked += bytes
 	f.flight.unasked += bytes
+	if v.jammed() {
+		bytes *= jamFactor
+	}
 	w.quietAt = min(max(w.quietAt, v.time.Now), v.time.Now+quietBurstLasts) + time.Duration(bytes)*time.Second/quietRate
 }
 

@@ -131,6 +131,33 @@ func TestAJamHoldsPostsAtTheHubAndTheyFollowAtOnce(t *testing.T) {
 	}
 }
 
+func TestInAJamABusyHubLeavesTheAirToFirstCopies(t *testing.T) {
+	c := newCrowd(t, 180)
+	c.run(3*time.Second, true)
+	c.rate, c.situation.Congested, c.situation.Busy = 10<<10, true, true
+	c.run(10*time.Second, true)
+	if most := c.run(3*time.Second, true); most > ackPeerEvery {
+		t.Errorf("%d bytes were queued on the air", most)
+	}
+	c.rate, c.situation.Congested = 2<<20, false
+	c.run(4*time.Second, false)
+	c.expectAllShown("4 s after the jam")
+}
+
+func TestAMembersPeriodRunsWhileItWaitsForTheWindow(t *testing.T) {
+	c := newCrowd(t, 180)
+	c.run(5*time.Second, true)
+	c.run(2*LongestTurn, false)
+	c.window.quietAt = c.time.Now + time.Minute
+	c.peer(c.members[1]).pull = flight{awaited: true, askedAt: c.time.Running + time.Minute, bytes: windowBytes}
+	c.run(2*LongestTurn, true)
+	c.peer(c.members[1]).pull = flight{}
+	c.run(LongestTurn/2, false)
+	if got := c.got[c.members[0].Link]; got != c.posted {
+		t.Errorf("once the window has room, a member has %d posts of %d", got, c.posted)
+	}
+}
+
 func TestMembersThatHaveLeftReachDoNotCloseTheWindow(t *testing.T) {
 	c := newCrowd(t, 180)
 	send := c.cfg.Send

@@ -247,11 +247,11 @@ func TestABusyHospitalsOutageFitsTheChannel(t *testing.T) {
 	}
 }
 
-func TestABusyHospitalsCopiesGoFirstOnANarrowChannel(t *testing.T) {
+func TestOnANarrowChannelCopiesGoFirstAndThenEachWardsCare(t *testing.T) {
 	t.Parallel()
 	h := newHospital(180, 60, 5, false)
 	h.play(10 * time.Second)
-	if r := h.read(20 * time.Second); r.copied > 3*time.Second {
+	if r := h.read(20 * time.Second); r.copied > 3*time.Second || r.seen > 10*time.Second {
 		t.Errorf("it went %+v", r)
 	}
 }

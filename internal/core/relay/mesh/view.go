@@ -72,6 +72,7 @@ func (m *Mesh) stepView(siteTime int64) {
 		Stagger:    m.spread(m.perPhone(staggerPerPhone)),
 		Standby:    len(m.hub.members) > 1+min(m.site.phones/4, crowdSize), // one member is the phone itself
 		Members:    len(m.hub.members),
+		Busy:       m.hub.air.busy(m.running),
 		Rush:       m.inRush(),
 		Offering:   m.aboutToOffer(),
 	}

@@ -118,7 +118,7 @@ func (s *site) startPhones(t *testing.T) {
 	pages, views := handset.NewPages(), live.Shortcuts{Check: handset.SharedChecks()}
 	for n := range s.scenario.Phones.Count {
 		station := s.channel.AddStation(s.scenario.SlowMbitS(0, n))
-		peers := handset.Peers{Dial: s.metered(link.Dialer{Connect: station.DialStation, Once: true}, chatter.ToPhone, chatter.FromPhone), Shortcuts: views}
+		peers := handset.Peers{Dial: s.metered(link.Dialer{Connect: station.DialStation, Once: true}, chatter.ToPhone, chatter.FromPhone), Shortcuts: views, Powered: s.scenario.Phones.Powered.Has(n)}
 		if s.scenario.Phones.Native.Has(n) {
 			peers.Listen = func() (net.Listener, error) { return station.Listen(fmt.Sprint(station.IP(), ":7444")), nil }
 		}
