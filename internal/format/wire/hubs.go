@@ -65,6 +65,9 @@ func (h Hub) faults() (weight int) {
 	return weight
 }
 
+// LargestSingleCell is the most phones that all share their hubs. A larger site is divided into cells, which each use their own.
+const LargestSingleCell = 250
+
 // Listening tells a server that the phone can be a hub.
 type Listening struct {
 	_       struct{} `cbor:",toarray"`

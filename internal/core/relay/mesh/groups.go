@@ -4,13 +4,13 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"lifeboat/internal/format/wire"
 )
 
 const (
 	// cellSize is how many phones should share their hubs. Waits that grow with a crowd stop growing there.
 	cellSize = 200
-	// A site that is only a little larger is not worth dividing.
-	largestSingleCell = cellSize * 5 / 4
 	// Fewer phones than this cannot fill a channel.
 	crowdSize = 24
 )
@@ -29,7 +29,7 @@ func (m *Mesh) inCrowd() bool { return m.site.phones >= crowdSize }
 // out the same groups from the roster. Each group has enough wards for all of a write's copies.
 func groupOf(ward string, wards map[string]bool, phones int) map[string]bool {
 	groups := min((phones+cellSize-1)/cellSize, len(wards)/wantedWards)
-	if phones <= largestSingleCell || groups < 2 || !wards[ward] {
+	if phones <= wire.LargestSingleCell || groups < 2 || !wards[ward] {
 		return nil
 	}
 	names := slices.Sorted(maps.Keys(wards))

@@ -40,7 +40,7 @@ func TestNoHubIsTheChoiceOfMuchMoreThanACell(t *testing.T) {
 			}
 		}
 		for hub, count := range members {
-			if count > largestSingleCell || len(members) != wantHubs {
+			if count > wire.LargestSingleCell || len(members) != wantHubs {
 				t.Errorf("%d phones choose %d hubs, and %d of them choose %v", phones, len(members), count, hub)
 			}
 		}

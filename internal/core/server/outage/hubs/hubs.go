@@ -51,6 +51,8 @@ type List struct {
 	tries     int
 	tryAt     time.Duration
 
+	comparison *comparison // nil unless one is under way
+
 	rebuilding   bool
 	rebuildBegan time.Duration
 	restUntil    time.Duration // before this, no phone is timed or tried, and a full list is not changed
@@ -88,6 +90,9 @@ func (l *List) Heard(c *clients.Session, m *wire.Listening) error {
 	one := l.listeners[i]
 	if m.Reached || !slices.Equal(m.Self.Addresses, one.Self.Addresses) {
 		one.tryAt, one.retry = 0, firstRetry
+	}
+	if one.timing.asked && one.session != c { // the answer was lost with the last connection
+		one.timing.dueAt, one.timing.asked = 0, false
 	}
 	one.Listening, one.session = *m, c
 	l.told.Of(c).slow = m.Self.Slow
@@ -143,13 +148,13 @@ func (l *List) Tend(now time.Duration, send func(*clients.Session, wire.Message)
 	for _, one := range online {
 		one.lastOnline = now
 	}
-	judgeSpeeds(online)
+	l.judgeSpeeds(online)
 	shortlist := l.shortlist(now)
 	resting := now < l.restUntil
 	timing := !resting && !l.untimed()
-	withheld := timing && l.headInDoubt(now, shortlist)
+	withheld := timing && l.awaitsTimings(now, shortlist)
 	if now >= l.changeAt && (!resting || len(l.best) < bestOfSite) && !withheld {
-		l.publish(now, shortlist)
+		l.publish(now, l.trusted(shortlist))
 	}
 	if len(l.best) > 0 || !withheld { // the last server's list is better than none
 		l.tell(online, send)
