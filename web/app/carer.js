@@ -20,6 +20,7 @@ fill(carerButton, settings().carer);
 
 /**
  * Keeps the button true. It says when records are being made with no PIN, as they are once a carer has been removed.
+ * What was shown for one carer alone, and logged in their name, is closed for the next.
  * @param {Status} status
  */
 export function showCarer({ user, has_carers }) {
@@ -27,6 +28,8 @@ export function showCarer({ user, has_carers }) {
   if (carerButton.dataset.text !== text) {
     fill(carerButton, (carerButton.dataset.text = text));
     closeRestricted();
+    for (const place of document.querySelectorAll("[data-for-carer]"))
+      if (place.getAttribute("data-for-carer") !== user.name) place.dispatchEvent(new Event("close"));
   }
   carerButton.hidden = !mayRead();
 }

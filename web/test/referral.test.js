@@ -184,6 +184,12 @@ test("with no server at either site, one app refers and another takes in, in Ara
   await assertFits(sender.page, "refer-en");
   const file = await saved(sender.page, "Save the file");
   const code = await sender.page.innerText(".referral-code");
+  await sender.page.locator("button.carer").click();
+  await sender.page.locator("dialog input").fill("Bashir");
+  await sender.press("Continue");
+  await sender.page.locator(".referral-code").waitFor({ state: "detached" });
+  await sender.press("Send to another site as a file");
+  assert.notEqual(await sender.page.innerText(".referral-code"), code);
 
   const arabic = await switchLanguage(receiver, "ar");
   await receiver.press(arabic("referral.admit"));

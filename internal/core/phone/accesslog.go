@@ -102,12 +102,12 @@ func (p *Phone) eraseAccessLog() {
 
 // reportAccessLog says what the phone holds.
 func (p *Phone) reportAccessLog(full bool) {
-	waiting := len(p.accessLog.own) > 0
-	p.link.access.told = p.link.access.told || waiting
+	waiting := len(p.unsentAccesses()) > 0
+	p.link.access.told = waiting
 	p.send(&wire.LogHeld{Held: p.accessLog.shelf.Held(), Full: full, Waiting: waiting})
 }
 
-// sendAccesses hands over the phone's oldest entries if it may, and otherwise says once that it has some.
+// sendAccesses hands over the phone's oldest entries if it may, and otherwise says that it has some, once.
 func (p *Phone) sendAccesses() {
 	l, unsent := &p.link.access, p.unsentAccesses()
 	switch {
@@ -125,8 +125,11 @@ func (p *Phone) sendAccesses() {
 			}
 			l.sent, m.Entries, m.Numbers = number, append(m.Entries, e), append(m.Numbers, number)
 		}
-		l.maySend, m.Through = false, l.sent
+		l.maySend, l.told, m.Through = false, false, l.sent
 		p.send(&m)
+		if len(m.Entries) == wire.MaxAccesses {
+			p.reportAccessLog(false) // the server takes it to have more until it says
+		}
 	case !l.told:
 		p.reportAccessLog(false)
 	}

@@ -94,11 +94,11 @@ func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read(s.roste
 // RecheckAccessLog takes a reader's word that some entries could not be read.
 func (s *Server) RecheckAccessLog(unreadable event.Spans) { start(s, s.accessLog.Recheck(unreadable)) }
 
-// PhonesAway names the phones that the site expects, and that are not connected.
+// PhonesAway names the phones that the site expects, and that are not connected, or have entries still to hand over.
 func (s *Server) PhonesAway() []string {
 	away := []string{}
 	for _, m := range s.roster.Members() {
-		if h := s.clients.Line(m.Line); clients.Expected(m) && (h == nil || h.Session == nil) {
+		if h := s.clients.Line(m.Line); clients.Expected(m) && (h == nil || h.Session == nil || s.accessLog.Owes(h.Session)) {
 			away = append(away, m.Label)
 		}
 	}

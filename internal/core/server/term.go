@@ -161,6 +161,9 @@ func (s *Server) record(change roster.Change) error {
 	if err == nil && change.AskedFor() {
 		s.LogAct(s.members.desk.Describe(change))
 	}
+	if err == nil && change.RevokeServer != nil {
+		s.accessLog.NoteRevoked(change.RevokeServer.Key)
+	}
 	return err
 }
 

@@ -26,6 +26,12 @@ const (
 	Damaged        Action = "damaged"        // it stands for an entry that its device could no longer read
 )
 
+// These actions are marks, which servers leave for the log's readers, and which are nobody's access.
+const (
+	StoodDown     Action = "stood_down"     // a server's word that its last term's log has ended; that term, and how many entries it has
+	RevokedServer Action = "revoked_server" // the server's key
+)
+
 // Routine reports whether a phone logs the action only once in a RepeatWindow.
 func (a Action) Routine() bool {
 	return a == OpenedChart || a == PrintedChart || a == ReadList || a == SignedIn || a == GaveNoPIN

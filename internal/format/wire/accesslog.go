@@ -18,7 +18,7 @@ type LogHeld struct {
 	_       struct{} `cbor:",toarray"`
 	Held    event.Spans
 	Full    bool // it has had no room for a segment
-	Waiting bool // it has entries of its own
+	Waiting bool // it has entries of its own that it has not sent
 }
 
 // AskLog asks a client for the segments that have some entries.

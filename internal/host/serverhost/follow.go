@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server/reading/auditing"
+	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/host/peer"
 	"lifeboat/internal/host/phonehost"
@@ -110,6 +112,7 @@ func (h *Host) mirrorUntil(ctx context.Context, leader string, done func(role, *
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", h.Dir(), err)
 	}
+	auditing.StandDown(h.store, func(e access.Entry) { engine.LogAtMirror(e, false) })
 	dial := transport.Dialer(h.cfg.Dialer.Dial)
 	if h.cfg.Mirror {
 		engine.SaveData()

@@ -53,9 +53,9 @@ type Answer struct {
 	More    bool     `json:"more"`    // older ones match too
 	Missing int      `json:"missing"` // entries of the whole log that are known to exist, and that the server lacks
 	Unsafe  int      `json:"unsafe"`  // those that fewer than three phones hold
-	// Away names the phones that are not connected, and so may have entries that they have not handed over.
+	// Away names the phones that may have entries which they have not handed over: they are not connected, or have said so.
 	Away []string `json:"away"`
-	// Cuts are the times, within those asked about, in which a server was lost with whatever it had not yet copied.
+	// Cuts are the times, within those asked about, in which a lost server may have run, with whatever it had not yet copied.
 	Cuts []Cut `json:"cuts"`
 	// Earlier counts the matching readings in the twelve hours before Since. Any may have been made again with no new entry.
 	Earlier int `json:"earlier"`
@@ -214,10 +214,8 @@ func (n *newest) trim() (kept []access.Entry) {
 		}
 	}
 	sorted := slices.SortedFunc(maps.Keys(n.entries), func(a, b access.Entry) int {
-		if latest(a) != latest(b) {
-			return cmp.Compare(latest(b), latest(a))
-		}
-		return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)))
+		// Entries are dropped by the time that is shown, so the oldest that is left says where the next part must end.
+		return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Serial, a.Serial), cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)))
 	})
 	for _, e := range sorted {
 		room := n.limit - len(kept)
@@ -227,5 +225,6 @@ func (n *newest) trim() (kept []access.Entry) {
 			delete(n.entries, e)
 		}
 	}
+	slices.SortStableFunc(kept, func(a, b access.Entry) int { return cmp.Compare(latest(b), latest(a)) })
 	return kept
 }

@@ -21,6 +21,24 @@ func TestARoundedReadingIsFoundFromAnyTimeInItsMinute(t *testing.T) {
 	}
 }
 
+func TestALogThatIsSavedInPartsSkipsNoEntry(t *testing.T) {
+	reading := access.Entry{Time: 6000, Actor: access.Actor{Phone: 1}, Action: access.OpenedChart}
+	all := []access.Entry{reading, {Time: 5990, Serial: 1}, {Time: 6020, Serial: 2}, {Time: 6040, Serial: 3}, {Time: 6070, Serial: 4}}
+	for limit := 1; limit < len(all); limit++ {
+		found := newest{limit: limit, entries: map[access.Entry]int{}}
+		for _, e := range all {
+			found.add(e)
+		}
+		part := found.trim()
+		next := Question{Until: time.Unix(part[len(part)-1].Time, 0)}
+		for _, e := range all {
+			if !slices.Contains(part, e) && !next.overlaps(e.Time, latest(e)) {
+				t.Errorf("with parts of %d, neither has %v", limit, e)
+			}
+		}
+	}
+}
+
 func TestEntriesOfAnEarlierReleaseAreEachListedOnce(t *testing.T) {
 	export := access.Entry{Time: 7, Action: access.Exported}
 	wrongPIN := access.Entry{Time: 5, Actor: access.Actor{Phone: 1}, Action: access.FailedToSignIn}

@@ -3,7 +3,7 @@ import { fill, h } from "../../common/dom.js";
 import { t } from "../../common/messages.js";
 import { carer } from "../carer.js";
 import { call } from "../engine.js";
-import { current, open, refresh } from "../navigation.js";
+import { current, leave, open, refresh } from "../navigation.js";
 import { button } from "../parts.js";
 import { fetchPicture } from "../pictures/fetch.js";
 import { saveFile } from "../shell.js";
@@ -14,21 +14,28 @@ import { byDate, caption } from "./previews.js";
 /** @import { Chart, Photo } from "../types.js" */
 
 /**
- * Makes a new file under a new code. The file's name says nothing of the patient.
+ * Makes a new file under a new code. The file's name says nothing of the patient. Another carer must make their own.
  * @param {string} key
  * @param {Photo[]} photos
+ * @returns {Promise<HTMLElement>}
  */
 async function file(key, photos) {
   const pictures = photos.map((photo) => photo.picture);
-  const made = await call("refer", { key, site: currentSite()?.name ?? "", carer: await carer(), pictures });
+  const maker = await carer();
+  const made = await call("refer", { key, site: currentSite()?.name ?? "", carer: maker, pictures });
   const name = `lifeboat-${made.made}.referral`;
-  return [
+  const again = () => leave(fileScreen(key, photos));
+  /** @type {HTMLElement} */
+  const place = h(
+    "div",
+    { "data-for-carer": maker, onclose: () => fill(place, button(t("referral.send"), again, "primary wide")) },
     h("h2", {}, dotted(made.name, made.wristband)),
     h("p", { class: made.complete ? "lacks" : "lacks caution" }, made.text),
     button(t("referral.save"), () => saveFile(name, made.file), "primary wide"),
     h("p", {}, t("referral.code_advice")),
     h("p", { class: "card referral-code", dir: "ltr" }, made.code),
-  ];
+  );
+  return place;
 }
 
 /**

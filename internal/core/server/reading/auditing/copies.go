@@ -26,6 +26,8 @@ const (
 	mostSent = 16
 	// A phone may log one entry in this time on average, so that a faulty or stolen one cannot quickly fill the others.
 	entryEvery = 250 * time.Millisecond
+	// mostAtOnce is how many it may hand over with no rest, as it does after a long outage.
+	mostAtOnce = 8192
 )
 
 var errUnasked = errors.New("entries of the access log that were not asked for")
@@ -34,7 +36,7 @@ var errUnasked = errors.New("entries of the access log that were not asked for")
 type peer struct {
 	held    event.Spans   // as it last said
 	useless event.Spans   // those that it has failed to give
-	askAt   time.Duration // when it may next be asked for its entries
+	spent   time.Duration // when the entries that it has handed over would all have been made, at one in entryEvery
 }
 
 // A link is what is known of one connection.
@@ -47,6 +49,7 @@ type link struct {
 
 	waiting  bool        // it has had entries of its own, and may not send more yet
 	maySend  bool        // it has been asked for them
+	owes     bool        // it has some that it has not sent
 	numbered event.Spans // the numbers of its entries that it has not been told are safe
 	through  uint64      // its own number for the last of those, or zero
 }
@@ -59,7 +62,7 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	case *wire.LogHeld:
 		p.held, k.reported = m.Held, true
 		k.full, k.sending = k.full || m.Full, false
-		k.waiting = k.waiting || m.Waiting && !k.maySend
+		k.waiting, k.owes = k.waiting || m.Waiting && !k.maySend, m.Waiting
 	case *wire.LogSegments:
 		l.takeSegments(p, k, m)
 	case *wire.Accesses:
@@ -77,13 +80,17 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 			l.Add(e)
 		}
 		k.maySend, k.waiting, k.through = false, true, m.Through
+		k.owes = len(m.Entries) == wire.MaxAccesses // until it says
 		if after := l.Store(term); after.To > before.To {
 			k.numbered = k.numbered.Extend(event.Span{Term: term, From: before.To + 1, To: after.To})
 		}
-		p.askAt = now + time.Duration(max(1, len(m.Entries)))*entryEvery
+		p.spent = max(p.spent, now) + time.Duration(max(1, len(m.Entries)))*entryEvery
 	}
 	return nil
 }
+
+// Owes reports whether a connected client has said that it has entries to hand over.
+func (l *Log) Owes(c *clients.Session) bool { return l.links.Of(c).owes }
 
 // Fenced notes a client's first report in a term. Unless a LogHeld came first, it holds nothing.
 func (l *Log) Fenced(c *clients.Session) {
@@ -124,7 +131,7 @@ func (l *Log) heldBy(h *clients.Client) event.Spans {
 // A Sender sends a message once all that has been stored is on the disk.
 type Sender func(*clients.Session, wire.Message)
 
-// Tend does what is due in an open term. It sends nothing while busy reports true. The jobs' results go to Finish.
+// Tend does what is due in an open term. While busy reports true, it only copies the open block. The jobs' results go to Finish.
 func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Sender) (jobs []func() Gathered) {
 	if len(l.own) > 0 && now >= l.storeAt {
 		l.storeAt = now + storeEvery
@@ -134,16 +141,16 @@ func (l *Log) Tend(now time.Duration, term event.Term, busy func() bool, send Se
 		return nil
 	}
 	l.tendAt, l.restUntil = now+tendEvery, now+tendEvery
-	if busy() {
-		return nil
-	}
-	l.restUntil = now + min(tendEvery, time.Duration(len(l.clients.All))*restPerClient)
 	sessions := slices.DeleteFunc(l.clients.Seated(), func(c *clients.Session) bool {
 		return c.Stalled || !c.Fenced && !c.Client.Member.Revoked
 	})
+	if busy() {
+		return l.spread(sessions, l.block.numbers())
+	}
+	l.restUntil = now + min(tendEvery, time.Duration(len(l.clients.All))*restPerClient)
 	l.fetch(now, sessions, send)
 	l.recount(now)
-	jobs = l.spread(sessions)
+	jobs = l.spread(sessions, l.shelf().Held())
 	l.tellSafe(sessions, send)
 	l.askForEntries(now, sessions, send)
 	return jobs
@@ -170,12 +177,15 @@ func (l *Log) fetch(now time.Duration, sessions []*clients.Session, send Sender)
 	}
 }
 
-// spread sends mirrors all that they lack, and phones what they lack of their blocks.
-func (l *Log) spread(sessions []*clients.Session) (jobs []func() Gathered) {
-	owed := l.owedToPhones()
+// spread sends mirrors all that they lack of some blocks, and phones what they lack of those that are theirs.
+func (l *Log) spread(sessions []*clients.Session, blocks event.Spans) (jobs []func() Gathered) {
+	if len(blocks) == 0 {
+		return nil
+	}
+	owed := l.owedToPhones(blocks)
 	for _, c := range sessions {
 		if c.Client.Mirror != nil && c.Fenced {
-			owed[c.Client] = l.shelf().Held().Minus(l.peers.Of(c.Client).held)
+			owed[c.Client] = blocks.Minus(l.peers.Of(c.Client).held)
 		}
 		if k := l.links.Of(c); len(owed[c.Client]) > 0 && !k.sending && !k.full && len(jobs) < mostSent {
 			k.sending = true
@@ -189,7 +199,7 @@ func (l *Log) spread(sessions []*clients.Session) (jobs []func() Gathered) {
 func (l *Log) askForEntries(now time.Duration, sessions []*clients.Session, send Sender) {
 	sent := 0
 	for _, c := range sessions {
-		if k := l.links.Of(c); k.waiting && sent < mostSent && now >= l.peers.Of(c.Client).askAt {
+		if k := l.links.Of(c); k.waiting && sent < mostSent && l.peers.Of(c.Client).spent-now < mostAtOnce*entryEvery {
 			k.waiting, k.maySend = false, true
 			sent++
 			send(c, &wire.AskAccesses{})

@@ -4,6 +4,7 @@ import (
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/storage/store"
 )
 
 // This file says how far each term's log went. That goes on the roster, which every phone has, so a reader can be told
@@ -22,9 +23,11 @@ func (l *Log) noteEnd(term event.Term, entries uint32) {
 }
 
 // End is how far the log of the server's last term has come, or nil if its disk does not say.
-func (l *Log) End() *roster.Logged {
+func (l *Log) End() *roster.Logged { return endOn(l.store) }
+
+func endOn(st store.Store) *roster.Logged {
 	var end roster.Logged
-	if pack.Load(l.store, endKey, &end) != nil {
+	if pack.Load(st, endKey, &end) != nil {
 		return nil
 	}
 	return &end
@@ -39,8 +42,9 @@ func (l *Log) Announce() *roster.Logged {
 	return &roster.Logged{Term: l.block.first.Term, Entries: l.block.last()}
 }
 
-// extent adds what the roster says to the entries that are known of. It also gives the terms whose logs may have had more.
-func (l *Log) extent(known event.Spans, r *roster.Roster) (all event.Spans, unended map[event.Term]bool) {
+// extent adds what the roster says to the entries that are known of. It also gives the terms whose logs may have had more,
+// with how far each is known to have come.
+func (l *Log) extent(known event.Spans, r *roster.Roster) (all event.Spans, unended map[event.Term]uint32) {
 	extents := r.LogExtents()
 	if end := l.End(); end != nil {
 		extents = append(extents, roster.LogExtent{Logged: *end, Ended: true})
@@ -52,9 +56,9 @@ func (l *Log) extent(known event.Spans, r *roster.Roster) (all event.Spans, unen
 	for _, e := range extents {
 		reached[e.Term] = max(reached[e.Term], e.Entries)
 	}
-	unended = map[event.Term]bool{}
+	unended = map[event.Term]uint32{}
 	for term, entries := range reached {
-		if unended[term] = true; entries > 0 {
+		if unended[term] = entries; entries > 0 {
 			all = append(all, event.Span{Term: term, From: 1, To: entries})
 		}
 	}

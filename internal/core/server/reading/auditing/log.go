@@ -5,13 +5,13 @@
 // fetches back whatever they have and it lacks (copies.go). reading.go gives the log to a reader.
 //
 // Its invariants:
-//  1. Nothing is sent while a rebuild needs the air, and no chart or write ever waits for the log.
+//  1. While a rebuild needs the air, only the open term's newest entries are sent. No chart or write ever waits for the log.
 //  2. A phone drops an entry of its own only once three phones hold it in a segment, or all of a smaller site's do, or the
 //     phones have no room for it.
 //  3. No message deletes anything. Every segment stays on its phones for as long as they are enrolled, and a retiring phone
 //     waits until others have its segments.
 //  4. An entry from a phone bears that phone's number, whatever the phone says.
-//  5. A term's log counts as cut short, unless its own server has said where it ended (extent.go).
+//  5. A term's log counts as cut short, unless its own server has said where it ended (extent.go, cuts.go).
 package auditing
 
 import (
@@ -136,6 +136,14 @@ func (b *block) nextSegment() (start int) {
 
 // last is the number of the newest entry.
 func (b *block) last() uint32 { return b.first.Seq + uint32(len(b.entries)) - 1 }
+
+// numbers are those of its entries.
+func (b *block) numbers() event.Spans {
+	if len(b.entries) == 0 {
+		return nil
+	}
+	return event.Spans{{Term: b.first.Term, From: b.first.Seq, To: b.last()}}
+}
 
 // packFrom shelves the block's entries from an index on, as one segment.
 func (l *Log) packFrom(index int) {

@@ -3,6 +3,7 @@ package auditing
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,6 +91,29 @@ func (l *Log) loadUnsent(key string) {
 		own.Entry = access.Entry{Action: access.Damaged}
 	}
 	l.own = append(l.own, own)
+}
+
+// StandDown is for a server that becomes a spare. It passes on the entries that are in no segment, and then a mark that
+// its last term's log has ended, for its leader to be sent. It gives no mark while any entry stays behind.
+func StandDown(st store.Store, pass func(access.Entry)) {
+	whole := true
+	for _, key := range slices.Sorted(maps.Keys(st.List())) {
+		if !strings.HasPrefix(key, ownPrefix) {
+			continue
+		}
+		var own ownEntry
+		if err := pack.Load(st, key, &own); errors.Is(err, store.ErrUnreadable) {
+			whole = false
+			continue
+		} else if err != nil {
+			own.Entry = access.Entry{Action: access.Damaged}
+		}
+		pass(own.Entry)
+		st.Delete(key)
+	}
+	if end := endOn(st); end != nil && whole {
+		pass(access.Entry{Action: access.StoodDown, Detail: endMark(end.Term, end.Entries)})
+	}
 }
 
 // ownEntries dates the entries anew if the phones have outvoted the server's clock since they were made.

@@ -66,7 +66,7 @@ func (l *Log) shortBlocks() (blocks []event.Spans) {
 
 // owedToPhones gives the rest of a block to each connected phone that has a part of it, and the whole to others until
 // enough have it.
-func (l *Log) owedToPhones() map[*clients.Client]event.Spans {
+func (l *Log) owedToPhones(blocks event.Spans) map[*clients.Client]event.Spans {
 	owed := map[*clients.Client]event.Spans{}
 	var takers []*clients.Client
 	for c := range l.clients.Online {
@@ -77,7 +77,7 @@ func (l *Log) owedToPhones() map[*clients.Client]event.Spans {
 	placed := 0
 	for _, entries := range l.shortBlocks() {
 		lacks := func(h *clients.Client) bool { return !covers(l.peers.Of(h).held, entries) }
-		if placed == mostPlaced || !slices.ContainsFunc(takers, lacks) {
+		if placed == mostPlaced || !covers(blocks, entries) || !slices.ContainsFunc(takers, lacks) {
 			continue
 		}
 		placed++

@@ -1,0 +1,110 @@
+package server_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/core/phone"
+	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/reading/auditing"
+	"lifeboat/internal/format/access"
+	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
+	"lifeboat/internal/model/unlock"
+	"lifeboat/internal/service/audit"
+	"lifeboat/internal/storage/store/memstore"
+)
+
+func TestTheAccessLogHasAConnectedPhonesEntriesOrSaysThatItLacksThem(t *testing.T) {
+	for readings, allCome := range map[int]bool{wire.MaxAccesses: true, 300: true, 3000: true, 9000: false} {
+		s, phones := withRoles(t, []string{"a", "b", "c"})
+		s.putAway(phones[0])
+		s.openCharts(phones[0], 0, readings)
+		s.wake(phones[0])
+		var log audit.Answer
+		for range 20 {
+			s.run(500 * time.Millisecond)
+			log = must(audit.Ask(t.Context(), s, audit.Question{Who: "a", Limit: audit.MaxLimit}))
+			if len(log.Entries) < readings && !slices.Contains(log.Away, "a") {
+				t.Fatalf("it has %d entries of %d, and says that it lacks none", len(log.Entries), readings)
+			}
+		}
+		if allCome != (len(log.Entries) == readings) || allCome != (len(log.Away) == 0) {
+			t.Errorf("after 10 s it has %d entries of %d, and %q may have more", len(log.Entries), readings, log.Away)
+		}
+	}
+}
+
+func TestAServerThatIsLostInItsRollCallLeavesItsAccessLog(t *testing.T) {
+	s := newSite(t, server.Config{SyncPeriod: time.Minute, Dealer: unlock.NewDealer([32]byte{7})})
+	phones := s.join(strings.Fields("a b c d e f g h i")...)
+	s.allergy(phones[0])
+	s.syncAll()
+	s.replace()
+	s.wake(phones[:4]...)
+	s.run(10 * time.Second)
+	s.export("in the roll call")
+	s.run(3 * time.Second)
+	s.expect(server.Rebuilding, 1)
+
+	s.replace()
+	s.wake(phones...)
+	s.run(30 * time.Second)
+	s.expect(server.Whole, 1)
+	if !slices.Contains(s.loggedDetails(), "in the roll call") {
+		t.Error("an export of three seconds before the loss has no entry")
+	}
+}
+
+// A formerLeader is a server whose spare has taken over from it.
+type formerLeader struct {
+	identity trust.Server
+	disk     *memstore.Store
+}
+
+func afterATakeover(t *testing.T) (*site, formerLeader) {
+	t.Helper()
+	s, phones := withRoles(t, []string{"a", "b", "c"})
+	identity, disk := must(trust.NewServer(s.root, "test", 0, s.random)), memstore.New()
+	s.connect(must(phone.OpenMirror(disk, identity, s.random)))
+	s.export("copied")
+	s.run(time.Minute)
+	s.server.OnBehalfOf("lab", func(srv *server.Server) { srv.LogReading(access.ReadList, event.Entity{}, "in no segment") })
+	former := formerLeader{identity: s.cfg.Identity, disk: s.store}
+	s.cfg.Identity = identity
+	s.takeOverWith(disk)
+	s.wake(phones...)
+	s.run(time.Minute)
+	return s, former
+}
+
+func TestTheAccessLogMayLackALeadersEntriesUntilItIsKnownToHaveStopped(t *testing.T) {
+	s, former := afterATakeover(t)
+	if _, cuts := s.logLacks(); len(cuts) != 1 || cuts[0].Until != math.MaxInt64 {
+		t.Errorf("the former leader may still be giving out records, and the cuts are %v", cuts)
+	}
+	revoked := s.now.Wall / 1000
+	check(t, s.server.RevokeServer(s.root, former.identity.Cert.Key))
+	s.run(time.Minute)
+	if _, cuts := s.logLacks(); len(cuts) != 1 || cuts[0].Until < revoked-1 || cuts[0].Until > revoked {
+		t.Errorf("it was revoked at %d, and the cuts are %v", revoked, cuts)
+	}
+}
+
+func TestALeaderThatComesBackAsTheSpareLeavesNoCutInTheAccessLog(t *testing.T) {
+	s, former := afterATakeover(t)
+	spare := must(phone.OpenMirror(former.disk, former.identity, s.random))
+	auditing.StandDown(former.disk, func(e access.Entry) { spare.LogAtMirror(e, false) })
+	s.connect(spare)
+	s.run(20 * time.Second)
+	if missing, cuts := s.logLacks(); missing+len(cuts) > 0 {
+		t.Errorf("it says that it lacks %d entries, and has the cuts %v", missing, cuts)
+	}
+	if got := s.loggedDetails(); !slices.Equal(got, []string{"copied", "in no segment"}) {
+		t.Errorf("the log has %q", got)
+	}
+}
