@@ -27,6 +27,9 @@ func (s *Server) countCopies() {
 }
 
 func (s *Server) spreadCopies() {
+	if s.writes.replicator.SecondWardDue() {
+		s.writes.replicator.SpreadToSecondWard(replication.Round{PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions()})
+	}
 	if !s.writes.replicator.CopiesDue(s.rebuild.planner.Busy()) {
 		return
 	}

@@ -59,12 +59,15 @@ func (r *Replicator) countIndexes() {
 
 func (r *Replicator) countCopies(list *shortlist, unsafe event.Spans, safeInShares func(event.Spans) event.Spans) event.Spans {
 	var wholes []event.Spans
-	for _, h := range r.copiersOf(list, unsafe) {
+	copiers := r.copiersOf(list, unsafe)
+	for _, h := range copiers {
 		wholes = append(wholes, r.clients.Kept(h, unsafe))
 	}
 	kept := shareplan.LayersOf(wholes, event.SafeCopies).Top()
-	safe := r.history.Ledger.Held(kept).Union(safeInShares(unsafe))
+	inShares := safeInShares(unsafe)
+	safe := r.history.Ledger.Held(kept).Union(inShares)
 	if len(safe) > 0 {
+		r.noteKeepers(copiers, safe.Minus(inShares))
 		r.unsafe = r.unsafe.Minus(safe)
 		r.anchor(safe)
 		r.resent = r.resent.Minus(safe)

@@ -86,6 +86,47 @@ func TestOneWardKeepsAllIfNoOtherCan(t *testing.T) {
 	}
 }
 
+func TestAWardThatAnswersLateIsGivenWhatWasSavedWithoutIt(t *testing.T) {
+	c := crowdIn(t, "AAAABB")
+	c.history.Ledger.OpenTerm(c.history.Roster.Highest()) // phones are sent nothing of a term that the roster lacks
+	late := c.phones[4:]
+	round := func(d time.Duration) []*clients.Session {
+		for _, p := range c.phones {
+			c.lanes.Cancel(p, delivery.Bulk)
+		}
+		if c.clock.Now.Mono += d; c.SecondWardDue() {
+			c.SpreadToSecondWard(Round{})
+		}
+		return slices.DeleteFunc(slices.Clone(c.phones), func(p *clients.Session) bool { return c.lanes.Idle(p, delivery.Bulk) })
+	}
+	for _, p := range late {
+		p.Client.Session = nil
+	}
+	written := c.stamp(1)
+	c.SpreadCopies(Round{})
+	for _, p := range c.sentTo(written) {
+		c.confirm(p, written)
+	}
+	if safe := c.Count(noShares); !slices.Equal(safe, written) || len(round(time.Second)) > 0 {
+		t.Fatalf("with one ward in reach, %v is safe, or a fourth phone was sent it", safe)
+	}
+	for _, p := range late {
+		p.Client.Session = p
+	}
+	first := round(time.Second)
+	if len(first) != 1 || !slices.Contains(late, first[0]) || len(round(time.Second)) > 0 {
+		t.Fatalf("%d phones were sent it, and not one of the other ward", len(first))
+	}
+	second := round(recopyPatience)
+	if len(second) != 1 || !slices.Contains(late, second[0]) || second[0] == first[0] {
+		t.Fatalf("when that did not confirm it, %d were sent it", len(second))
+	}
+	c.confirm(second[0], written)
+	if len(round(time.Minute)) > 0 || c.SecondWardDue() {
+		t.Error("it is still being sent")
+	}
+}
+
 // The late keeper may yet confirm, and would then make a third in its tent.
 func TestALateKeepersPlaceGoesToAnotherWard(t *testing.T) {
 	c := crowdIn(t, "AAAABB")

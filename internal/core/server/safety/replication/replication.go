@@ -19,6 +19,7 @@
 //  5. A phone is offered no more than it says it has room for, and one that declines is left alone for a while.
 //     Otherwise a full site would fill its channel with copies that none can keep.
 //  6. An entry's three keepers are in two wards or more, unless no phone of a second ward is in reach, has room and keeps up.
+//     It is then given a fourth, as soon as one is.
 //
 // # Limits
 //
@@ -63,6 +64,7 @@ type Replicator struct {
 	confirmations confirmations
 	peak          peak
 	widespread    widespread
+	oneWard       oneWard
 
 	unsafe  event.Spans // writes that somebody is waiting to hear are safe
 	resent  event.Spans // those of them that were here already when they were sent again, and so may have been safe before

@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lifeboat/internal/core/server/air/delivery"
+	"lifeboat/internal/core/server/known/clients"
+	"lifeboat/internal/core/server/safety/shareplan"
+	"lifeboat/internal/model/event"
+)
+
+// A write does not wait for a second ward that is out of reach, and when a server returns one ward's phones may well answer
+// first. The other wards drop the copies that they carry once it is safe. So it gets a fourth keeper, as soon as one of them can
+// take it.
+
+// secondWardEvery is how often such a keeper is looked for.
+const secondWardEvery = 500 * time.Millisecond
+
+// oneWard is the entries that became safe with their keepers in one ward.
+type oneWard struct {
+	entries event.Spans
+	dueAt   time.Duration
+	// Those that were here at the last look are left to the syncs at the next. A phone that has been away so long syncs as it connects.
+	older  event.Spans
+	lookAt time.Duration
+
+	keeper *clients.Session // the last that was sent some
+	sent   event.Spans
+	sentAt time.Duration
+}
+
+// keptByWard is those of some positions that each ward has a keeper of, among some phones.
+func (r *Replicator) keptByWard(among []*clients.Client, set event.Spans) map[string]event.Spans {
+	byWard := map[string]event.Spans{}
+	for _, h := range among {
+		if h.Member.Ward == noWard {
+			continue
+		}
+		if kept := r.clients.Kept(h, set); len(kept) > 0 {
+			ward := wardOf(h)
+			byWard[ward] = byWard[ward].Union(kept)
+		}
+	}
+	return byWard
+}
+
+func inTwo(byWard map[string]event.Spans) event.Spans {
+	return shareplan.LayersOf(slices.Collect(maps.Values(byWard)), 2).Top()
+}
+
+// noteKeepers takes some entries that have just become safe on some phones.
+func (r *Replicator) noteKeepers(among []*clients.Client, safe event.Spans) {
+	if safe = safe.Minus(inTwo(r.keptByWard(among, safe))); len(safe) > 0 {
+		r.oneWard.entries = r.oneWard.entries.Union(safe)
+	}
+}
+
+// SecondWardDue reports whether it is time for SpreadToSecondWard.
+func (r *Replicator) SecondWardDue() bool {
+	w := &r.oneWard
+	return len(w.entries) > 0 && r.now() >= w.dueAt && !r.clients.NoCustody
+}
+
+// SpreadToSecondWard has one delivery on its way at a time.
+func (r *Replicator) SpreadToSecondWard(round Round) {
+	w := &r.oneWard
+	if w.dueAt = r.now() + secondWardEvery; r.now() >= w.lookAt {
+		w.entries = w.entries.Minus(w.older)
+		w.older, w.lookAt = w.entries, r.now()+awaitedFor
+	}
+	if !inTwoWards(r.clients.Online) {
+		return
+	}
+	byWard := r.keptByWard(r.clients.All, w.entries)
+	w.entries = r.history.Ledger.Held(round.withoutLarge(w.entries.Minus(inTwo(byWard))))
+	failed := w.keeper
+	if len(w.sent.Intersect(w.entries)) == 0 {
+		failed = nil
+	} else if r.now()-w.sentAt < recopyPatience && !failed.Closed && !failed.Stalled {
+		return
+	}
+	w.keeper, w.sent = nil, nil
+	for c := range r.Keepers {
+		h := c.Client
+		if c == failed || h.Member.Ward == noWard || !r.lanes.Idle(c, delivery.Bulk) {
+			continue
+		}
+		lacked := r.copiable(w.entries).Minus(byWard[wardOf(h)]).Minus(c.Released)
+		if room := min(h.Space.Free-h.Space.Owed, RecopyBytes); len(lacked) > 0 && room > 0 && !round.PhonesFull {
+			w.keeper, w.sentAt = c, r.now()
+			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {
+				return
+			}
+		}
+	}
+}
