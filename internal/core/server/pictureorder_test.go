@@ -95,6 +95,29 @@ func TestARebuildFetchesAnOpenedPictureAndThoseOfPatientsInCareFirst(t *testing.
 	}
 }
 
+func TestPicturesThatAreStillToComeDoNotHaveEveryPhoneSendItsSnapshot(t *testing.T) {
+	g := newGallery(t, 20_000_000)
+	g.replace()
+	snapshots := 0
+	g.passes = func(m wire.Message) bool {
+		if ask, ok := m.(*wire.AskDirectory); ok && len(ask.Wanted.Snapshot) > 0 {
+			if missing := g.server.Status(); missing.Missing == 0 {
+				snapshots++
+			}
+		}
+		ask, ok := m.(*wire.AskSymbols)
+		return !ok || ask.Layer != share.Large
+	}
+	g.connect(g.phones...)
+	g.run(30 * time.Second)
+	if status := g.server.Status(); status.Missing > 0 || status.Pictures.Held == galleryPatients {
+		t.Fatalf("%d records are missing, and the pictures are %+v", status.Missing, status.Pictures)
+	}
+	if snapshots > 0 {
+		t.Errorf("with no record missing, it asked for %d snapshots", snapshots)
+	}
+}
+
 func TestAsRoomRunsOutPatientsInCareKeepTheLongestShares(t *testing.T) {
 	g := newGallery(t, 1_250_000)
 	length := func(n int) int {

@@ -98,10 +98,11 @@ func (t *Trove) keep(sections []section) {
 }
 
 // firstLacking is a stretch of one page in which the first missing entry lies. It is not valid if none is missing.
+// A picture that lacks only its blob does not count, since no snapshot has one.
 func (t *Trove) firstLacking() event.Span {
 	h := t.history
 	for piece := range h.Extent.Minus(h.Runs.Holdings().Whole).ByPage() {
-		if h.Ledger.CountHeld(event.Spans{piece}) < piece.Len() {
+		if !h.Ledger.RecordedIn(piece.Page()).Covers(piece) {
 			return piece
 		}
 	}
@@ -137,7 +138,7 @@ func (t *Trove) Names() *directory.Snapshot {
 // precious reports whether a snapshot has an entry that is missing, or that has been gleaned and is not yet safe.
 func (t *Trove) precious(of *taken) bool {
 	h := t.history
-	missing := func(at event.Position) bool { return h.Extent.Has(at) && !h.Ledger.Holds(at) }
+	missing := func(at event.Position) bool { return h.Extent.Has(at) && !h.Ledger.RecordedIn(at.Page()).Has(at) }
 	return of.guide.Snapshot().HasAny(missing) || len(of.gleaned) > 0 && len(t.unsafe(of.gleaned)) > 0
 }
 

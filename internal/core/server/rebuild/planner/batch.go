@@ -12,23 +12,31 @@ import (
 
 // batchSymbols is how many symbols of each layer one request may ask for, which comes to about 100 kB. More would save
 // little, and none of a request's pages can be decoded until other phones have sent theirs.
-var batchSymbols = [share.LayerCount]int{share.Essentials: 240, share.Rest: 100}
+var batchSymbols = [share.LayerCount]int{share.Essentials: 240, share.Rest: 100, share.Large: 64}
+
+// symbols is how many a piece brings. Each large body is a block by itself.
+func (p Piece) symbols() int {
+	if p.Layer == share.Large {
+		return p.Count * p.Spans.Len()
+	}
+	return p.Count
+}
 
 // Batch takes a piece that Next has just returned, and adds the same holder's symbols of the pages that are wanted next,
-// in the same stage. It takes only pieces that pass a test. Done must be called for each piece of the result.
+// in the same stage and turn. It takes only pieces that pass a test. Done must be called for each piece of the result.
 func (p *Planner) Batch(first Piece, settled bool, suits func(Piece) bool) []Piece {
 	batch := []Piece{first}
 	if !first.Coded() || first.Stage == Tail || !suits(first) {
 		return batch
 	}
 	c := chooser{Planner: p}
-	room := batchSymbols[first.Layer] - first.Count
+	room := batchSymbols[first.Layer] - first.symbols()
 	following := p.queue[slices.Index(p.queue, first.want)+1:]
 	for _, w := range following[:min(len(following), 2*wire.MaxPagesAsked)] {
-		if room <= 0 || len(batch) == wire.MaxPagesAsked || w.stage != first.Stage || w.levels[0] != first.want.levels[0] {
+		if room <= 0 || len(batch) == wire.MaxPagesAsked || w.stage != first.Stage || w.turn != first.want.turn || w.levels[0] != first.want.levels[0] {
 			break
 		}
-		if !w.coded || !w.admitsAll(p.comingFor(w)) || !settled && c.inTail(w.page) {
+		if !w.coded || p.followsRecords(w) || !w.admitsAll(p.comingFor(w)) || !settled && c.inTail(w.page) {
 			continue
 		}
 		lack := p.lackOf(w)
@@ -39,10 +47,10 @@ func (p *Planner) Batch(first Piece, settled bool, suits func(Piece) bool) []Pie
 		if !piece.Coded() || !suits(piece) {
 			continue
 		}
-		if room -= piece.Count; room < 0 {
+		if room -= piece.symbols(); room < 0 {
 			break
 		}
-		piece.Stage, piece.joined = w.stage, true
+		piece.Stage, piece.want, piece.joined = w.stage, w, true
 		p.coming[w.page] = append(p.coming[w.page], piece)
 		batch = append(batch, piece)
 	}

@@ -15,7 +15,7 @@ import (
 type turn int
 
 const (
-	openedTurn turn = iota + 1 // somebody is waiting to see them, so they need not wait for the older history either
+	openedTurn turn = iota + 1 // somebody is waiting to see them, so they take turns with the older history
 	inCareTurn
 	lastTurn
 )
@@ -73,6 +73,24 @@ func (p *Planner) openedPictures() []*want {
 		to++
 	}
 	return p.queue[from:to]
+}
+
+// picturesLead reports whether more of the requests that are on their way are for pictures than for records. Staff open
+// charts all the time, so the opened pictures take turns with the older history, which would otherwise wait for all of them.
+func (p *Planner) picturesLead() bool {
+	lead := 0
+	for _, pieces := range p.coming {
+		for _, piece := range pieces {
+			switch {
+			case piece.joined:
+			case piece.Stage == Pictures:
+				lead++
+			default:
+				lead--
+			}
+		}
+	}
+	return lead > 0
 }
 
 // Urgency is the stage by which history should have its share of the air.

@@ -148,7 +148,7 @@ func (p *Planner) Next(settled bool, links Links) (Piece, bool) {
 		}
 		waking = waking || h.active > 0 && !links.Streaming(h)
 	}
-	if piece, ok := c.first(len(c.among), false); ok {
+	if piece, ok := c.first(len(c.among), false); ok && !p.picturesLead() {
 		p.start(piece)
 		return piece, true
 	}
