@@ -95,8 +95,9 @@ type App struct {
 	stampedQuery  stampedQuery
 	colleagues    colleagues
 	subscription  subscription
-	typed         []string                // a server's address, from the user
-	lastZone      *time.Location          // see zone
+	typed         []string       // a server's address, from the user
+	lastZone      *time.Location // see zone
+	named         named
 	lackedSaved   bool                    // see noticeLackOfSaved
 	lastPosts     map[event.PhoneID]int64 // when each phone wrote the newest of its posts that have come
 

@@ -161,10 +161,11 @@ func (a *App) catchUp(engine phone.Status) {
 			a.files().Reread(entity)
 		}
 		a.seekWardsCare()
+		a.noticeNamed(engine)
 		a.fetchMissed()
 		return
 	}
-	a.sought = sought{}
+	a.sought, a.named = sought{}, named{posts: a.named.posts}
 	a.noticeLostBatch()
 	a.noticeLosses(engine)
 	if a.behind.settled || a.listed.adopted.IsZero() || a.behind.urgent {

@@ -3,6 +3,7 @@ package app
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -183,8 +184,8 @@ func TestAFormSaysThatThePhoneIsBehindOnWhatItIsCheckedAgainst(t *testing.T) {
 				strings.Join(english.Each(a.checkUnit(moving).Findings.Texts()), " "),
 			}
 		}
-		if got := all(); strings.Join(got, "") != "" {
-			t.Errorf("a phone that had kept up warns %q", got)
+		if got := all(); !slices.Equal(got, []string{"", english.Of(notYetHeard), ""}) {
+			t.Errorf("a phone that had kept up, and reaches nobody, warns %q", got)
 		}
 		list, asOf := a.files().List()
 		longer := &census.List{Header: list.Header}

@@ -78,12 +78,15 @@ func (c *check) confirm(about Scope) (doubts []phrase.Phrase) {
 			doubts = append(doubts, c.doubtsOfUnit(chart.Key)...)
 		}
 	}
-	if about.Ward != "" && c.lacksBeds(about.Ward) {
+	if about.Ward != "" && (c.lacksBeds(about.Ward) || c.lacksNamedOn(c.host.Status(), topics.Ward(about.Ward))) {
 		doubts = append(doubts, phrase.Label("lacks.beds", about.Ward))
 	}
 	doubts = append(doubts, c.doubtsOfUnread()...)
 	if about.Harms {
 		doubts = append(doubts, c.doubtOfColleagues(about.Dose, who))
+	}
+	if about.Harms && len(phrase.Said(doubts...)) == 0 {
+		doubts = append(doubts, c.doubtOfUnseen(about, who))
 	}
 	return phrase.Said(doubts...)
 }

@@ -72,6 +72,9 @@ func (a *App) unposted(chains []event.Entity, engine phone.Status) (why phrase.P
 // lacksNamed reports whether another phone has named a record of a chart that this app has not got: one of the last that
 // were saved, or one of its own.
 func (a *App) lacksNamed(chain event.Entity) bool {
+	if record.TypeOf(chain) == record.UnitType && a.lacksNamedOn(a.host.Status(), topics.Blood) {
+		return true
+	}
 	var saved []wire.Outside
 	var owed []event.ID
 	a.view(func(v *live.View) {
@@ -81,7 +84,7 @@ func (a *App) lacksNamed(chain event.Entity) bool {
 		owed = v.Owed(topics.Care(chain))
 	})
 	for _, o := range saved {
-		if !a.files().HasPassed(o.Position) {
+		if o.Topic != topics.Blood && !a.files().HasPassed(o.Position) {
 			owed = append(owed, o.ID)
 		}
 	}
@@ -93,14 +96,17 @@ func (a *App) missedSaved(engine phone.Status) phrase.Phrase {
 	var last, departure event.Position
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { departure = p.Roster().LastDeparture() })
 	a.view(func(v *live.View) { last = v.Unposted() })
-	switch asOf := a.asOf(engine); {
-	case a.files().Reaches(last) && a.files().HasPassed(departure):
+	if a.files().Reaches(last) && a.files().HasPassed(departure) {
 		return ""
-	case asOf == 0:
-		return notAllPosts
-	default:
+	}
+	return a.lacksLastSaved(engine)
+}
+
+func (a *App) lacksLastSaved(engine phone.Status) phrase.Phrase {
+	if asOf := a.asOf(engine); asOf != 0 {
 		return phrase.Say("lacks.missedSaved", "time", record.Site(a.site()).Clock(asOf))
 	}
+	return notAllPosts
 }
 
 // liveCaveat takes the place of a chart's word that it is only as of the last server. It is empty if that word stands.
@@ -127,5 +133,8 @@ func (a *App) liveBoardLacks(engine phone.Status) phrase.Phrase {
 			}
 		}
 	})
+	if a.named.overdue.Seq != 0 {
+		sentence = a.lacksLastSaved(engine)
+	}
 	return phrase.Join(" ", cmp.Or(a.missedSaved(engine), sentence), a.nameUnheardOfWard(engine))
 }

@@ -121,6 +121,9 @@ func (a *App) judge(entity event.Entity, engine phone.Status) (standing string, 
 // An early list vouches for some charts before the rebuild is over.
 func (a *App) mayLackCare(entity event.Entity, engine phone.Status) bool {
 	files := a.files()
+	if files.MayShowEndedOrder(entity) {
+		return true
+	}
 	if early := a.listed.early; early != nil && a.listed.fresh() {
 		return !early.Ready(entity) && !files.BeganSinceList(entity) || files.LacksCare(entity)
 	}
@@ -147,7 +150,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record, doubt re
 		past = past || !named && a.mayHavePast(entity, engine)
 		n := a.files().LeftOut(entity)
 		leftOut += n
-		brief = brief || n > 0 && a.files().Card(entity).Owed
+		brief = brief || n > 0 && a.onlySummary(entity)
 		unchecked = unchecked || standing == checking
 		doubt.Rebuilding = doubt.Rebuilding || standing == rebuilding
 		doubt.Gaps = doubt.Gaps || standing == gaps && !named || a.answers[entity] != nil && a.answers[entity].unsent
@@ -217,7 +220,7 @@ func (a *App) partial(entity event.Entity, named bool) bool {
 
 // partialInCare is partial, but false if all that the chart lacks is known to be notes, vital signs, or the stamps of its posts.
 func (a *App) partialInCare(entity event.Entity) bool {
-	return a.files().LacksCare(entity) || a.owedUnlisted(entity) || a.files().SkipsCare(entity)
+	return a.files().LacksCare(entity) || a.owedUnlisted(entity) || a.files().SkipsCare(entity) || a.files().MayShowEndedOrder(entity)
 }
 
 func (a *App) owedUnlisted(entity event.Entity) bool {

@@ -142,6 +142,7 @@ func (a *App) filePosts() {
 	}
 	for _, e := range writes {
 		a.lastPosts[e.ID.Phone] = max(a.lastPosts[e.ID.Phone], e.Time)
+		a.named.posts.Add(e.ID)
 		own := e.ID.Phone == self.Phone
 		if own && a.inOutbox(e.ID) || a.shutOut(e.ID) || !a.files().FilePost(e, now(), ours) {
 			continue

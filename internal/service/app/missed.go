@@ -24,11 +24,11 @@ type sought struct {
 func (a *App) fetchMissed() {
 	files := a.files()
 	a.sought.positions = a.sought.positions.Minus(files.Whole())
-	if !a.lackedSaved && len(a.wardNews.care)+len(a.sought.positions) == 0 {
+	if !a.lackedSaved && a.named.overdue.Seq == 0 && len(a.wardNews.care)+len(a.sought.positions) == 0 {
 		return
 	}
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
-		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted())
+		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted()).Union(files.Unreached(a.named.overdue))
 		p.Mesh().WantMissed(now, unreached.Union(a.wardNews.care.Minus(files.Whole())).Union(a.sought.positions))
 	})
 }

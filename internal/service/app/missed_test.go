@@ -138,14 +138,19 @@ func (w *visitedWard) loseTheKeepers(notes int) {
 }
 
 func TestAnyPhoneThatHoldsALastDoseSpeaksOfIt(t *testing.T) {
-	withVisitor(t, "at a quiet site", func(w *visitedWard) {
-		w.loseTheKeepers(0)
-		w.wantDoubt(true)
-	})
-	withVisitor(t, "at a busy site", func(w *visitedWard) {
-		w.loseTheKeepers(300)
-		w.wantDoubt(true)
-	})
+	for name, notes := range map[string]int{"at a quiet site": 0, "at a busy site": 300} {
+		withVisitor(t, name+", with no help", func(w *visitedWard) {
+			w.hubs.stingy.Store(true)
+			w.loseTheKeepers(notes)
+			w.wantDoubt(true)
+		})
+		withVisitor(t, name+", with help", func(w *visitedWard) {
+			w.loseTheKeepers(notes)
+			if w.wantDoubt(false); w.bea.chartOf("P-1").Orders[0].LastDose == 0 {
+				w.t.Error("bea's app lacks the dose")
+			}
+		})
+	}
 }
 
 // Only the hub is awake while the records are saved.

@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/surge"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -108,6 +109,10 @@ func (a *App) patientsInCare() (patients []*clinic.Summary, uncounted int) {
 			uncounted++
 		}
 		count(sum)
+	}
+	if uncounted > 0 && serving(a.host.Status()) { // the round of summaries may be a minute away
+		followed := func(line census.Line) bool { return a.files().Card(line.Entity).Depth != chartcache.Unfollowed }
+		a.fetchLacking(a.lackingPatients(followed), false)
 	}
 	return patients, uncounted
 }

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -53,5 +54,5 @@ func (a *App) touchLookalikes(entity event.Entity, e *event.Entry) {
 
 // lacksSaved reports whether, with no server, this phone knows that the last one saved records which it has not had.
 func (a *App) lacksSaved(engine phone.Status) bool {
-	return !serving(engine) && a.missedSaved(engine) != ""
+	return !serving(engine) && a.missedSaved(engine) != "" || a.lacksNamedOn(engine, topics.Patients, topics.Blood)
 }

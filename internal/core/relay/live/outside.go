@@ -10,7 +10,7 @@ import (
 )
 
 // A record that a server saved just before it went is on a few phones, and may have no author to post it: it came from the
-// API, or its phone is off. Those that hold it say which chart it is on, so that an app which lacks it can tell.
+// API, or its phone is off. Those that hold it say which topics it is on, so that an app which lacks it can tell, and fetch it.
 
 // outsideRecords is what a phone knows of those.
 type outsideRecords struct {
@@ -31,6 +31,16 @@ func (v *View) Outside(topic post.Topic) []wire.Outside {
 	return slices.Clone(v.outside.byTopic[topic])
 }
 
+// OutsideOnScreens is Outside for every topic that the screens rest on, in no order.
+func (v *View) OutsideOnScreens() (all []wire.Outside) {
+	for topic, known := range v.outside.byTopic {
+		if v.screens.topics[topic] {
+			all = append(all, known...)
+		}
+	}
+	return all
+}
+
 // findOutside looks through what this phone holds.
 func (v *View) findOutside() {
 	o := &v.outside
@@ -44,7 +54,7 @@ func (v *View) findOutside() {
 	records, searched := v.cfg.Phone.Outside(except)
 	for _, e := range records {
 		for _, topic := range v.Topics(&e.Event) {
-			if topic.Class() == post.Chart {
+			if topic.Class() != post.Routine {
 				v.noteOutside(wire.Outside{Topic: topic, Position: e.Position, ID: e.ID})
 			}
 		}

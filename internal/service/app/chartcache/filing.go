@@ -272,7 +272,8 @@ func (card *Card) count(e *event.Entry) {
 	}
 }
 
-// Reread gives a chart that is owed whatever the engine holds of it, for when there is no server. It does that once.
+// Reread gives a chart that is owed whatever the engine holds of it, for when there is no server. It does that once,
+// until the chart is next cut down.
 func (c *Cache) Reread(entity event.Entity) {
 	if _, done := c.again.entities[entity]; done || !c.Card(entity).Owed {
 		return

@@ -202,7 +202,7 @@ func (r *Relay) NoteOutside(e *event.Event, at event.Position) {
 		return
 	}
 	var named []wire.Outside
-	for _, topic := range slices.DeleteFunc(r.Topics(e), func(topic post.Topic) bool { return topic.Class() != post.Chart }) {
+	for _, topic := range slices.DeleteFunc(r.Topics(e), func(topic post.Topic) bool { return topic.Class() == post.Routine }) {
 		named = append(named, wire.Outside{Topic: topic, Position: at, ID: e.ID})
 	}
 	if len(named) > 0 {

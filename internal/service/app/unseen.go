@@ -1,0 +1,48 @@
+package app
+
+import (
+	"slices"
+
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// doubtOfUnseen is the last word on care that could harm, once nothing else is in doubt. It says so if the check rests on a
+// record that may exist, and that this phone has not seen.
+func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
+	engine, f := c.host.Status(), &c.confirmation
+	isUnit := func(chart event.Entity) bool { return record.TypeOf(chart) == record.UnitType }
+	switch {
+	case !engine.Enrolled:
+	case !f.ByServer && !f.Relayed && slices.ContainsFunc(about.Charts, isUnit):
+		return notYetHeard
+	case about.Dose != nil && c.restsOnOmittedDoses(about.Dose, who):
+		return onlyBrief
+	case serving(engine) || !f.Relayed:
+	case c.missedSaved(engine) != "" || slices.ContainsFunc(who.Chains, c.lacksNamed):
+		c.waiting = true // it is being fetched
+		return c.lacksLastSaved(engine)
+	}
+	return ""
+}
+
+// restsOnOmittedDoses reports whether the site limits a day's total of a draft's drug, and the chart is only a summary.
+// That keeps the doses that an order's own maximum counts, and no others but the last.
+func (c *check) restsOnOmittedDoses(dose *record.Record, who clinic.Summary) bool {
+	if !slices.ContainsFunc(who.Chains, c.onlySummary) {
+		return false
+	}
+	table, err := c.drugTable()
+	if err != nil {
+		return true
+	}
+	p, _ := c.site().Patient(who.Key) // reading the chart cache cannot fail
+	return table.LimitsDay(dose, p.Orders)
+}
+
+// onlySummary reports whether a chart was cut down for another ward, and has not had the rest since.
+func (a *App) onlySummary(chart event.Entity) bool {
+	return a.files().Card(chart).Owed && a.files().LeftOut(chart) > 0
+}
