@@ -16,7 +16,7 @@ import (
 // before the backlog's copies, and those before the history that has dozens.
 var historyWeights = map[planner.Stage]float64{
 	planner.Tail: 12, planner.Unlisted: 12, planner.Opened: 48, planner.InUse: 12, planner.Older: 1.0 / 12, planner.Large: 1.0 / 12, planner.Spare: 1.0 / 8,
-	planner.Pictures: 1.0 / 512,
+	planner.Pictures: 1.0 / 32,
 }
 
 // New pictures have one copy or few, so they go before a rebuild's old ones. They all but stop while records are fetched.
