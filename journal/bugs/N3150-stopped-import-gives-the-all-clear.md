@@ -13,4 +13,4 @@ If the import stopped just before a rescue's unsent writes, the server knew of n
 
 **Cost.** Orders from before the file's end are in doubt while an import runs. A rescue's import adds one record to the roster for each 200 ranges of such writes.
 
-**What is left.** An import that gives its events new positions, as after one by 0.8.0, shows its gaps only on the server until it ends.
+**What was left** is [N3754](N3754-renumbered-import-gives-the-all-clear.md).

@@ -224,6 +224,9 @@ func (s *Story) CopiedPhones() []event.PhoneID { return nil }
 // BlindSpells is empty.
 func (s *Story) BlindSpells() []roster.BlindSpell { return nil }
 
+// Unended is empty.
+func (s *Story) Unended() roster.Unended { return roster.Unended{} }
+
 // WrittenOff is empty.
 func (s *Story) WrittenOff() event.Spans { return nil }
 

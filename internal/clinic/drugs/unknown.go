@@ -287,7 +287,9 @@ func (l *List) mayHaveLostDose(o *order, loss event.Position) bool {
 	if len(o.doses) == 0 && !known[0].Returned() && l.chart.Site.WrittenOff.Has(known[0].Place()) {
 		return true
 	}
-	return loss.Seq != 0 && !slices.ContainsFunc(known, func(r *record.Record) bool { return o.happenedAfter(r, loss) })
+	return loss.Seq != 0 && !slices.ContainsFunc(known, func(r *record.Record) bool {
+		return o.happenedAfter(r, loss) && !l.chart.Site.Unended.Brought(r.Entry)
+	})
 }
 
 // happenedAfter reports whether an order or its dose surely came after whatever is at a lost position. A later stamp is

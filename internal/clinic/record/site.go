@@ -35,6 +35,8 @@ type Site struct {
 	Cleared func(event.Entity) event.Spans
 	// Sought gives the other positions that may hide an entry of a chain, and that no reachable phone has. The default is none.
 	Sought func(event.Entity) event.Spans
+	// Unended is what an import was to bring, if it has not come to its end.
+	Unended roster.Unended
 	// BlindSpells are those in which saved records may have been lost with no trace, in order.
 	BlindSpells []roster.BlindSpell
 	// BootOrder ranks the holder's own boots, for its writes that are not yet stamped, the earliest lowest.

@@ -28,6 +28,8 @@ type Import struct {
 	KeptOut KeptOut     `cbor:"236,keyasint,omitzero"`
 	// BlindSpells is the former site's. Its phones cannot be heard here, so only a check of each chart ends their cautions.
 	BlindSpells []BlindSpell `cbor:"301,keyasint,omitempty"`
+	// Begun is set before a file's first line is taken, and an Ended record must follow. 0.8.0 wrote that only if there were gaps.
+	Begun bool `cbor:"302,keyasint,omitempty"`
 }
 
 // LockedWrites is writes that an export knew of and lacked. The positions of a made-up term stand for them, in order.
@@ -54,7 +56,7 @@ type imports struct {
 	keptOut         KeptOut
 	toldBy          map[event.PhoneID]Import // of each of its phones
 	ended           []Import                 // the latest such record of each former site
-	begun           []Import                 // those that keep their positions, and that no such record has followed
+	begun           []Import                 // those that no such record has followed
 }
 
 func (all *imports) add(record Import) {
@@ -67,7 +69,7 @@ func (all *imports) add(record Import) {
 		all.ended = slices.DeleteFunc(all.ended, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
 		all.ended = append(all.ended, record)
 		all.begun = slices.DeleteFunc(all.begun, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
-	} else if len(record.InPlace) > 0 && len(record.Extent) > 0 {
+	} else if (record.Begun || len(record.InPlace) > 0) && len(record.Extent) > 0 {
 		all.begun = append(all.begun, record)
 	}
 }
@@ -114,11 +116,13 @@ func (record Import) sharesTermWith(former event.Spans) bool {
 
 // AfterFormerGaps has, for each former site that was imported with gaps, the position here that follows the last of them.
 // A dose could be missing just before it, so an order with no later dose is not known to be due. An import that has not come
-// to its end may lack anything up to that.
+// to its end may lack anything up to that, and what it has stamped here does not count as later: see [Unended].
 func (r *Roster) AfterFormerGaps() (positions event.Spans) {
 	for _, record := range r.imports.begun {
-		last := record.Extent[len(record.Extent)-1].Last()
-		last.Seq = event.MaxSeq
+		last := record.Start
+		if len(record.InPlace) > 0 {
+			last = event.Position{Term: record.Extent[len(record.Extent)-1].Term, Seq: event.MaxSeq}
+		}
 		positions = positions.Union(event.Spans{last.Span()})
 	}
 	for _, record := range r.allImports().ended {
@@ -127,6 +131,30 @@ func (r *Roster) AfterFormerGaps() (positions event.Spans) {
 		}
 	}
 	return positions
+}
+
+// Unended is what the imports that have not come to their ends were to bring.
+type Unended struct {
+	Former event.Spans
+	Unsent stretch.Ranges // the writes that had no position
+}
+
+// Brought reports whether an entry is among that. It may then have a new position, and still be older than what is to come.
+func (u Unended) Brought(e *event.Entry) bool {
+	return len(u.Former) > 0 && (u.Unsent.Has(e.ID) || slices.ContainsFunc(e.FormerPositions(), u.Former.Has))
+}
+
+// Unended is empty unless an import is running, or has stopped.
+func (r *Roster) Unended() (u Unended) {
+	for _, record := range r.imports.begun {
+		u.Former = u.Former.Union(record.Expected())
+	}
+	for _, record := range r.imports.records {
+		if record.Locked != nil && len(u.Former.OfTerm(record.Locked.StandIns)) > 0 {
+			u.Unsent = u.Unsent.Union(record.Locked.IDs)
+		}
+	}
+	return u
 }
 
 // EndedWithGaps reports whether the last import of the former site that had some positions is among AfterFormerGaps.

@@ -319,6 +319,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		Holdings:    func(term event.Term) roster.Holding { return holdings()(term) },
 		WrittenOff:  a.writtenOff(),
 		BlindSpells: a.blindSpells(),
+		Unended:     a.unendedImports(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
 		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,

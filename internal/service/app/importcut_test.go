@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/rescue"
 )
@@ -29,6 +29,7 @@ func importInTwoTries(t *testing.T, term uint32) (faults [2]string) {
 		}
 		add("P-1", "register", `{"ward":"A"}`)
 		add("P-1", "drug_order", `{"drug":"gentamicin","dose":"240 mg","every_h":24}`)
+		add("P-1", "dose", `{"drug":"gentamicin","dose":"240 mg"}`)
 		for len(lines) < 2100 { // more than one batch
 			add("P-2", "note", `{}`)
 		}
@@ -41,11 +42,18 @@ func importInTwoTries(t *testing.T, term uint32) (faults [2]string) {
 			a.chartOf("P-1")
 			a.use(3*saveEvery, onScreen)
 			chart, ended := a.chartOf("P-1"), i == 1
+			if doubt := s.ordersOnServer("P-1")[0].UnknownWhy; (doubt == "") != ended {
+				faults[i] = fmt.Sprintf("after try %d the server's doubt of the order is %q", i+1, doubt)
+			}
 			if len(chart.Orders) != 1 || (err == nil) != ended {
 				t.Fatalf("try %d gives %v, and the orders %v", i+1, err, chart.Orders)
 			}
 			if chart.Complete != ended || (chart.Orders[0].UnknownWhy == "") != ended {
 				faults[i] = fmt.Sprintf("after try %d the chart says %q, and its order's doubt is %q", i+1, english.Of(chart.Lacks), chart.Orders[0].UnknownWhy)
+			}
+			clear(a.answers) // as after a start with no server
+			if a.lacksImported(event.Entity{Type: "patient", Key: "P-1"}) == ended {
+				faults[i] = fmt.Sprintf("after try %d the app is wrong about the import without the server's word", i+1)
 			}
 		}
 	})
@@ -60,9 +68,7 @@ func TestAnImportThatHasStoppedGivesNoAllClearAndCallsNoDoseDue(t *testing.T) {
 
 func TestAStoppedImportThatGivesNewPositionsGivesNoAllClear(t *testing.T) {
 	const aheadOfTheClock = 2_000_000_000 // so its records cannot keep their positions
-	faults := importInTwoTries(t, aheadOfTheClock)
-	if faults[1] != "" {
-		t.Fatal(faults[1])
+	if faults := importInTwoTries(t, aheadOfTheClock); faults != [2]string{} {
+		t.Error(faults)
 	}
-	knownbug.Expect(t, "N3754", faults[0] == "", "%s", faults[0])
 }

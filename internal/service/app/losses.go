@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -71,5 +72,11 @@ func (a *App) lacksImported(entity event.Entity) bool {
 	if said := a.answers[entity]; gaps && said != nil && said.standing != "" {
 		return said.mayLack
 	}
-	return gaps && len(a.files().Skipped(entity)) > 0
+	imported := func(e event.Entry) bool { return len(e.FormerPositions()) > 0 }
+	return gaps && (len(a.files().Skipped(entity)) > 0 || slices.ContainsFunc(a.files().History(entity), imported))
+}
+
+func (a *App) unendedImports() (unended roster.Unended) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { unended = p.Roster().Unended() })
+	return unended
 }

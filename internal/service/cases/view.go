@@ -61,6 +61,8 @@ type Roster interface {
 	Cleared(entity, kinship event.Entity) event.Spans
 	// Sought is the other positions that may hide one, and that no reachable phone has.
 	Sought(entity, kinship event.Entity) event.Spans
+	// Unended is as a roster.Roster gives it.
+	Unended() roster.Unended
 	// BlindSpells is as a roster.Roster gives it.
 	BlindSpells() []roster.BlindSpell
 	// Awaiting says whether history is still being gathered, and which phones may hold doses that it lacks.
@@ -90,7 +92,7 @@ func SiteOf(site Roster, kin func(event.Entity) []event.Entity) clinic.Site {
 		Holdings:   site.Holdings(),
 		Copied:     func(phone event.PhoneID) bool { return slices.Contains(copied, phone) },
 		Kin:        kin, Staffed: stays.Among(site.Wards()), Author: site.Author, Ward: site.Ward, Zone: ZoneOf(site), DrugClasses: site.DrugClasses(),
-		Drugs: site.Drugs(), Scores: site.Scores(), BlindSpells: site.BlindSpells(),
+		Drugs: site.Drugs(), Scores: site.Scores(), BlindSpells: site.BlindSpells(), Unended: site.Unended(),
 	}
 }
 

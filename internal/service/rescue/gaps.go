@@ -18,7 +18,7 @@ func foreign(s *server.Server, set event.Spans) event.Spans {
 // recordExtent puts on the roster how much history the former site had, before any of it is stamped. The site then says
 // what it lacks, whether the file had gaps or the import is cut short.
 func recordExtent(s *server.Server, survey Survey, inPlace event.Spans) error {
-	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked, InPlace: inPlace}
+	record := roster.Import{Extent: foreign(s, survey.Extent), Inherited: foreign(s, survey.Inherited), Locked: survey.Locked, InPlace: inPlace, Begun: true}
 	isOwn := len(record.Extent) < len(survey.Extent)
 	if isOwn { // the site's own roll call says which of its phones may have more
 		record.Extent = record.Extent.Minus(survey.Unnamed)

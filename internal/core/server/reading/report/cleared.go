@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -35,11 +36,14 @@ func (s *Snapshot) sought() event.Spans {
 	return s.extent.Minus(s.known).Minus(s.writtenOff)
 }
 
-// Losses changes whenever WrittenOff, Cleared, Sought or BlindSpells may.
+// Unended is as a roster.Roster gives it.
+func (s *Snapshot) Unended() roster.Unended { return s.unended }
+
+// Losses changes whenever WrittenOff, Cleared, Sought, Unended or BlindSpells may.
 func (s *Snapshot) Losses() string {
 	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
 	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
-		unnamed.LessReturned(s.Returned()), s.afterFormerGaps, s.BlindSpells())
+		unnamed.LessReturned(s.Returned()), s.afterFormerGaps, s.unended, s.BlindSpells())
 }
 
 // Gaps is the positions whose events are not in the history: this site's, and those of the sites that it has imported.

@@ -55,6 +55,7 @@ type Snapshot struct {
 	intruded   []event.ID // in the order of event.ID.Compare
 
 	afterFormerGaps event.Spans
+	unended         roster.Unended
 }
 
 // An Absentee is a line of the roster whose phone is not connected. If this server has never heard it, it has only
@@ -89,7 +90,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
 	}
-	s.afterFormerGaps = h.Roster.AfterFormerGaps()
+	s.afterFormerGaps, s.unended = h.Roster.AfterFormerGaps(), h.Roster.Unended()
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.skipped, s.unsentOff = h.Named(), h.Skipped(), h.Roster.UnsentWrittenOff()
