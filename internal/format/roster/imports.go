@@ -28,6 +28,8 @@ type Import struct {
 	KeptOut KeptOut     `cbor:"236,keyasint,omitzero"`
 	// BlindSpells is the former site's. Its phones cannot be heard here, so only a check of each chart ends their cautions.
 	BlindSpells []BlindSpell `cbor:"301,keyasint,omitempty"`
+	// DamagedBy is set if the file came from a damaged disk: what that lost was written before this time, in Unix milliseconds.
+	DamagedBy int64 `cbor:"303,keyasint,omitempty"`
 	// Begun is set before a file's first line is taken, and an Ended record must follow. 0.8.0 wrote that only if there were gaps.
 	Begun bool `cbor:"302,keyasint,omitempty"`
 }
@@ -183,6 +185,16 @@ func (r *Roster) ImportedWith(former event.Spans) (extent event.Spans) {
 		}
 	}
 	return extent
+}
+
+// DamagedBy is the latest such time among the imports that had any of some former positions' terms, or zero.
+func (r *Roster) DamagedBy(former event.Spans) (latest int64) {
+	for _, record := range r.allImports().records {
+		if record.sharesTermWith(former) {
+			latest = max(latest, record.DamagedBy)
+		}
+	}
+	return latest
 }
 
 // Docketed is the events that were imported for review, decided or not. It is not to be changed.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
@@ -104,10 +103,17 @@ func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
 	}
 }
 
+var damagedBy = formerTime + 60_000
+
+// stampedLater is a note from after the damaged disk was read.
+func stampedLater(term, seq int) string {
+	return strings.ReplaceAll(formerLine(8, term, seq, "note", `{}`, ""), fmt.Sprint(formerTime), fmt.Sprint(damagedBy+1000))
+}
+
 // fromDamagedDisk is a whole export of the first records of a term, which says that its disk may have had more.
 func fromDamagedDisk(lines []string) []string {
 	term := must(rescue.SurveyOf(strings.NewReader(lines[0]))).Extent[0].Term
-	gaps := export.Gaps{Unnamed: []event.Position{export.RestAfter(term)}}
+	gaps := export.Gaps{Unnamed: []event.Position{export.RestAfter(term)}, DamagedBy: damagedBy}
 	return marked(append([]string{string(gaps.AddTo([]byte(lines[0])))}, lines[1:]...)...)
 }
 
@@ -122,20 +128,32 @@ func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
 	s.importLines(fromDamagedDisk(notesOfATerm(3))...)
-	s.importLines(marked(notesOfATerm(2)...)...)
+	s.importLines(marked(append(notesOfATerm(2), stampedLater(2, 1))...)...)
 	s.expectFormerGaps("after a shorter export", true)
-	s.importLines(marked(notesOfATerm(4)...)...)
+	s.importLines(marked(append(notesOfATerm(4), stampedLater(2, 1))...)...)
 	s.expectFormerGaps("after a longer one", false)
 }
 
-// Nothing in a damaged disk's export says how much it lost, so no later file can show that it has all of that.
+// Nothing in a damaged disk's export says how much it lost, so only a file from after the loss can have all of that.
 func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s, all := newSite(t, 3, server.Config{}), notesOfATerm(5)
+	rescuedAsOf := func(at int64, lines []string) []string {
+		return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
+	}
 	s.importLines(fromDamagedDisk(all[:2])...)
 	s.expectFormerGaps("after the damaged disk's export", true)
 	s.importLines(marked(all[:3]...)...)
-	var gaps int
-	check(s.api.do(t.Context(), func(core *server.Server) { gaps = core.FormerGaps().Len() }))
-	knownbug.Expect(t, "N3800", gaps > 0, "the site has 3 of %d records, and knows of no gap", len(all))
+	s.expectFormerGaps("after an older export", true)
+	s.importLines(rescuedAsOf(damagedBy-1, all[:4])...)
+	s.expectFormerGaps("after an older rescue", true)
+
+	next := newSite(t, 3, server.Config{})
+	s.await(v1+"status", fields{"events": "4"})
+	next.importLines(slices.Collect(strings.Lines(s.do(request{path: v1 + "export?partial"}).Body.String()))...)
+	next.importLines(marked(all[:4]...)...)
+	next.expectFormerGaps("at a third site, after an older export", true)
+
+	s.importLines(rescuedAsOf(damagedBy, all)...)
+	s.expectFormerGaps("after a later rescue", false)
 }

@@ -109,6 +109,7 @@ func SendExport(w http.ResponseWriter, format export.Format, snapshot *server.Sn
 	gaps := export.GapsOf(own, former, snapshot.Omitted)
 	if extent := snapshot.Extent(); snapshot.Omitted.Unnamed && len(extent) > 0 {
 		gaps.Unnamed = []event.Position{export.RestAfter(extent[len(extent)-1].Term)}
+		gaps.DamagedBy = time.Now().UnixMilli()
 	}
 	return format.Write(w, snapshot, export.Standing{
 		Gaps:  gaps,

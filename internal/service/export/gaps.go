@@ -36,6 +36,10 @@ type Gaps struct {
 	Writes [][2]event.ID `json:"missing_writes"`
 	// Unnamed has a made-up position for each loss whose writes cannot be named, or even counted.
 	Unnamed []event.Position `json:"missing_unnamed"`
+	// DamagedBy is when a server's damaged disk was read, in Unix milliseconds. Whatever it lost was written before that.
+	DamagedBy int64 `json:"damaged_by"`
+	// RescuedAsOf is a time at which a rescue's phones had everything that was safe.
+	RescuedAsOf int64 `json:"rescued_as_of"`
 	// FormerWrites is the same for the made-up terms in Inherited.
 	FormerWrites []StoodFor `json:"former_missing_writes"`
 	// Through is the last position that the file has in each of its last terms, and Unplaced its writes that have none.
@@ -151,6 +155,7 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
 	b = appendList(b, "missing_unnamed", g.Unnamed, jsontext.AppendPosition)
+	b = appendTime(appendTime(b, "damaged_by", g.DamagedBy), "rescued_as_of", g.RescuedAsOf)
 	b = appendList(b, "export_through", g.Through, jsontext.AppendPosition)
 	b = appendPairs(b, "export_unplaced", g.Unplaced, jsontext.AppendID)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
@@ -161,6 +166,13 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "revoked_phones", g.Phones, jsontext.AppendString)
 	b = appendPairs(b, "held_writes", g.Held, jsontext.AppendID)
 	return append(appendPairs(b, "rejected_writes", g.Rejected, jsontext.AppendID), "}\n"...)
+}
+
+func appendTime(b []byte, name string, at int64) []byte {
+	if at == 0 {
+		return b
+	}
+	return fmt.Appendf(b, ",%q:%d", name, at)
 }
 
 func appendJSON[T any](b []byte, item T) []byte {

@@ -24,6 +24,7 @@ func recordExtent(s *server.Server, survey Survey, inPlace event.Spans) error {
 		record.Extent = record.Extent.Minus(survey.Unnamed)
 	}
 	if !isOwn {
+		record.DamagedBy = survey.DamagedBy
 		record.KeptOut = s.Roster().NewsIn(survey.Extent, survey.KeptOut)
 	} else if lacked := record.Locked; lacked != nil && s.AccountsFor(lacked.IDs) { // or they would be counted twice
 		record.Extent, record.Locked = record.Extent.Minus(record.Extent.OfTerm(lacked.StandIns)), nil
@@ -36,7 +37,8 @@ func recordExtent(s *server.Server, survey Survey, inPlace event.Spans) error {
 	}
 	_, recorded := s.Roster().ImportStart(record.Extent)
 	isNews := len(record.Expected().Minus(s.Roster().ValidFormerExtent())) > 0 || !record.KeptOut.IsZero() ||
-		len(inPlace.Minus(s.Roster().Continued())) > 0 || len(record.BlindSpells) > 0
+		len(inPlace.Minus(s.Roster().Continued())) > 0 || len(record.BlindSpells) > 0 ||
+		record.DamagedBy > s.Roster().DamagedBy(record.Extent)
 	// What 0.6.0 imported has no notes, so it would all seem to be missing.
 	if !isNews || !recorded && len(inPlace) == 0 && isOfAnImportedSite(s, survey) {
 		return nil

@@ -52,7 +52,9 @@ type Survey struct {
 	HasLinks          bool                  // some line says what its phone's boot followed
 	// Unnamed is the made-up positions of the Extent that stand for losses of unknown size.
 	Unnamed event.Spans `json:",omitempty"`
-	End     End
+	// DamagedBy is as in export.Gaps. AsOf is the latest time that the file shows its site to have reached.
+	DamagedBy, AsOf int64 `json:",omitempty"`
+	End             End
 	// Partial is the operator's word to take a file that was cut.
 	Partial bool
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
@@ -109,6 +111,8 @@ func SurveyOf(file io.Reader) (Survey, error) {
 		}
 		survey.HasLinks = survey.HasLinks || line.linked
 		survey.noteExtent(&line, reached)
+		survey.DamagedBy = max(survey.DamagedBy, line.gaps.DamagedBy)
+		survey.AsOf = max(survey.AsOf, line.gaps.RescuedAsOf, line.Stamped*1000)
 		if line.ForReview {
 			survey.ForReview++
 		} else {
@@ -131,6 +135,9 @@ func SurveyOf(file io.Reader) (Survey, error) {
 				survey.add(name, entity.Key, line)
 			}
 		}
+	}
+	if survey.DamagedBy != 0 { // the clock that dated it may have been slow
+		survey.DamagedBy = max(survey.DamagedBy, survey.AsOf+1)
 	}
 	survey.Positions, survey.Former = event.SpansOf(positions...), event.SpansOf(former...).FromStart()
 	survey.Stamps, survey.ReviewStamps = event.SpansOf(stamps...), event.SpansOf(reviewStamps...)

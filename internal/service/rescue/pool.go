@@ -42,6 +42,7 @@ type Pool struct {
 	checkpoints []checkpoint.Issue
 	sections    []directory.Part                // of snapshots
 	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
+	made        map[event.PhoneID]int64         // by line: when it was read
 	report      Report
 }
 
@@ -89,6 +90,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		p.roster = roster.Load(st, b.Site)
 		p.runStore = runstore.Open(st)
 		p.read = map[event.PhoneID]trust.Lineage{}
+		p.made = map[event.PhoneID]int64{}
 		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
@@ -128,6 +130,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	p.addSections(b.Directory)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = b.Kit
+	p.made[b.Self.Line] = max(p.made[b.Self.Line], b.Made)
 	return nil
 }
 
@@ -165,4 +168,20 @@ func (p *Pool) applyRoster() {
 			p.report.Lagging = append(p.report.Lagging, m.Name)
 		}
 	}
+}
+
+// asOf is a time by which all but two of the site's phones were yet to be read, so that one of these has whatever was safe
+// then. It is zero if there is none.
+func (p *Pool) asOf() int64 {
+	var times []int64
+	for _, m := range p.roster.Members() {
+		if !m.Revoked && !m.WrittenOff {
+			times = append(times, p.made[m.Line])
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[min(event.SafeCopies, len(times))-1]
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/trust"
@@ -101,7 +102,9 @@ func readPhone(path string, consent consent) (bundle.Bundle, error) {
 	case err != nil:
 		return bundle.Bundle{}, err
 	}
-	return bundle.Of(p), nil
+	b := bundle.Of(p)
+	b.Made = time.Now().UnixMilli()
+	return b, nil
 }
 
 // readNameless reads what is left of a phone whose identity is damaged. A mirror is the engine that needs none.

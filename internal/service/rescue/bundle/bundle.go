@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	magic = "lifeboat phone bundle 5\n"
+	magic = "lifeboat phone bundle 6\n"
+	// A file of version 5 does not say when it was made.
+	fifthMagic = "lifeboat phone bundle 5\n"
 	// A file of version 4 says only in words what its phone could not read.
 	fourthMagic = "lifeboat phone bundle 4\n"
 	// A file of version 3 has no checkpoints and no directory. One of version 2 has no carried writes either, and one of
@@ -54,6 +56,8 @@ type Bundle struct {
 	// Directory has its snapshot, which only the kit opens.
 	Directory []directory.Part `cbor:"-"`
 	Unread    Unread           `cbor:"-"`
+	// Made is when the phone was read, in Unix milliseconds, or zero if that is not known.
+	Made int64 `cbor:"-"`
 }
 
 // Unread is what a phone had, and could not read from its disk. A rescue lacks it, unless other phones have it.
@@ -67,7 +71,14 @@ type Unread struct {
 // unreadOutbox ends the line of Damage that counts those writes.
 const unreadOutbox = " writes of the outbox cannot be read"
 
-// whole is what a file holds.
+// dated is what a file holds.
+type dated struct {
+	_     struct{} `cbor:",toarray"`
+	Whole whole
+	Made  int64
+}
+
+// whole is all that a file of version 5 holds.
 type whole struct {
 	_        struct{} `cbor:",toarray"`
 	Contents contents
@@ -145,7 +156,8 @@ func Of(p *phone.Phone) Bundle {
 // Marshal returns what a rescue file locks: its magic line, a hash, and the bundle. It is not encrypted.
 func (b Bundle) Marshal() []byte {
 	w := writes{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit}
-	body := pack.Encode(whole{Contents: contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory}, Unread: b.Unread})
+	all := whole{Contents: contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory}, Unread: b.Unread}
+	body := pack.Encode(dated{Whole: all, Made: b.Made})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -153,15 +165,16 @@ func (b Bundle) Marshal() []byte {
 // Parse reads what Marshal wrote.
 func Parse(file []byte) (Bundle, error) {
 	const sumSize = len(event.Hash{})
-	var all whole
+	var newest dated
+	all := &newest.Whole
 	c, w := &all.Contents, &all.Contents.Writes
-	for start, into := range map[string]any{magic: &all, fourthMagic: c, thirdMagic: w, secondMagic: &w.History, firstMagic: &w.History.Bundle} {
+	for start, into := range map[string]any{magic: &newest, fifthMagic: all, fourthMagic: c, thirdMagic: w, secondMagic: &w.History, firstMagic: &w.History.Bundle} {
 		rest, ok := bytes.CutPrefix(file, []byte(start))
 		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
 			b := w.History.Bundle
 			b.Shares, b.Carried, b.Kit = w.History.Shares, w.Carried, w.Kit
-			b.Checkpoints, b.Directory = c.Checkpoints, c.Directory
-			if b.Unread = all.Unread; start != magic {
+			b.Checkpoints, b.Directory, b.Made = c.Checkpoints, c.Directory, newest.Made
+			if b.Unread = all.Unread; start != magic && start != fifthMagic {
 				b.Unread.Unnamed = slices.ContainsFunc(b.Damage, func(line string) bool { return strings.HasSuffix(line, unreadOutbox) })
 			}
 			return b, nil
