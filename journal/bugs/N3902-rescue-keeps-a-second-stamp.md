@@ -1,11 +1,13 @@
-# N3902. A rescue lists a write at its second stamp if a revoked server gave the first
+# N3902. A rescue listed a write at its second stamp if a revoked server gave the first
 
-**Found by** `TestNoActClosesAWayBack` with `-ways.all`, on a slowed build. **Open.** Nothing is lost or doubled, but the record is listed late.
+**Found by** `TestNoActClosesAWayBack` with `-ways.all`, on a slowed build. **Fixed.** Nothing was lost or doubled, but the record was listed late.
 
-**It shows** when a server that has revoked its predecessor stamps a write again from a phone's copy, and is lost before it has had the first stamp from other phones. A replacement puts the record back at its first place. A rescue from the same phones does not.
+**It showed** when a server that had revoked its predecessor stamped a write again from a phone's copy, and was lost before it had had the first stamp from other phones. A replacement put the record back at its first place. A rescue from the same phones did not.
 
-**Cause.** `rescue.Pool.Merge` takes no entry at a void position into the history, and leaves out one whose event is there already. It has nothing like the server's rule for entries that are borne out.
+**Cause.** `rescue.Pool.Merge` took no entry at a void position into the history. It lacked the server's rule for entries that are borne out.
 
-**Why it is open.** A rescue's file tells its importer that those positions are void. The fix must take the borne out ones from that list, from the unused positions and from the counts of each chart, and there was no time to check all three.
+**Fix.** The rescue now asks the server's own queue for those entries, and admits their positions on its roster in memory. Its file then says of them what a server's export would, so the list of void positions, the unused ones and the charts' counts need no rule of their own. The same holds where the write was in its author's outbox, and the made-up position that it had there is left out.
 
-**Test.** `TestARescuePutsAWriteBackAtARevokedServersStamp` is expected to fail. With `-ways.all`, the way "a rescue" can also fail after a cut of the night's return. The part that is drawn by default has no such scene.
+**Tests.** `TestARescuePutsAWriteBackAtARevokedServersStamp` failed before. `TestAWriteThatItsAuthorBearsOutKeepsARevokedServersStamp` failed on the first version of the fix, which left the importing site waiting for the made-up position.
+
+**Cost.** None.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lifeboat/internal/core/phone"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/rescue"
 	"lifeboat/internal/service/rescue/bundle"
 )
@@ -73,9 +72,10 @@ func TestARescuePutsAWriteBackAtARevokedServersStamp(t *testing.T) {
 	check(t, must(pool.Merge()).WriteLines(&rescued))
 	next := s.successor(3)
 	next.importText(rescued.String())
-	got := next.history()
-	if len(got) != len(want) {
-		t.Fatalf("the history is %q", got)
+	if got := next.history(); !slices.Equal(got, want) {
+		t.Errorf("the history is %q", got)
 	}
-	knownbug.Expect(t, "N3902", slices.Equal(got, want), "the history is %q", got)
+	if gaps, held := next.server.FormerGaps(), next.server.ForReview(); len(gaps)+len(held) > 0 {
+		t.Errorf("the new site lacks %v, and holds %d records for review", gaps, len(held))
+	}
 }

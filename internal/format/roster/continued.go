@@ -30,6 +30,10 @@ func (r *Roster) Continues(term event.Term) bool {
 // HasTerm reports whether a term's positions can be in the history: a server of this site opened it, or the site continues it.
 func (r *Roster) HasTerm(term event.Term) bool { return r.logs[term] != nil || r.Continues(term) }
 
+// SupposeAdmitted admits some positions with no record, for a rescue, which has no server to sign one. It lasts until the
+// roster next changes.
+func (r *Roster) SupposeAdmitted(positions event.Spans) { r.admitted = r.admitted.Union(positions) }
+
 // Unfinished is the admitted positions of an import that has not come to its end.
 func (r *Roster) Unfinished() event.Spans {
 	return r.admitted.Intersect(r.Continued()).Minus(r.continued.settled)

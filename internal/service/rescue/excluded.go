@@ -86,10 +86,13 @@ func holdAll(queue *review.Queue, entries []event.Entry) (stamped []event.Entry,
 		if err != nil {
 			return nil, err
 		}
-		if e.ID = id; e.Position.Seq != 0 && queue.Has(id) {
-			stamped = append(stamped, e)
-			queue.HoldEntries([]event.Entry{e}) // so that a copy of it gets no second position
+		if e.ID = id; e.Position.Seq == 0 {
+			continue
 		}
+		if queue.Has(id) {
+			stamped = append(stamped, e)
+		}
+		queue.HoldEntries([]event.Entry{e}) // so that it can go back to its position
 	}
 	return eachOnce(stamped), nil
 }

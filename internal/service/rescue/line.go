@@ -48,6 +48,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		if _, flagged := slices.BinarySearchFunc(h.intruded, e.ID, event.ID.Compare); flagged {
 			author.Name += report.AfterRevocation
 		}
+		e.Again = slices.DeleteFunc(slices.Clone(e.Again), func(at event.Position) bool { return at.Term == h.unsent }) // it is made up
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = bytes.TrimSuffix(export.AddOpened(line, &e.Event, h.noteKeys), []byte("}\n"))

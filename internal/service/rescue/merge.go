@@ -65,10 +65,6 @@ func (p *Pool) Merge() (*History, error) {
 		return nil, err
 	}
 	stamped := site.Stamped().Union(site.Unaccounted(unread.Union(codedVoid)))
-	p.report.Missing = stamped.Minus(l.Held(stamped))
-	if len(p.report.Missing) == 0 {
-		p.report.MorePhones = 0
-	}
 	intruded := queue.Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
@@ -76,8 +72,15 @@ func (p *Pool) Merge() (*History, error) {
 	if err == nil {
 		err = p.stampOffers(l, queue, offers)
 	}
+	if err == nil {
+		err = p.admit(site, queue.BorneOut())
+	}
 	if err != nil {
 		return nil, err
+	}
+	p.report.Missing = stamped.Minus(l.Held(stamped))
+	if len(p.report.Missing) == 0 {
+		p.report.MorePhones = 0
 	}
 	forReview = p.withoutRejected(notIn(l, withUnstamped(forReview, queue.Events(), l.Next())))
 	slices.SortFunc(p.report.Aside, event.ID.Compare)
@@ -110,6 +113,21 @@ func (p *Pool) stampOffers(l *ledger.Ledger, queue *review.Queue, offers []offer
 	}
 	queue.Rejudge(math.MaxInt)
 	return nil
+}
+
+// admit puts back at their own positions the excluded entries that need no review, as a server would.
+func (p *Pool) admit(site *history.History, entries []event.Entry) error {
+	var positions event.Spans
+	for i := range entries {
+		positions = positions.Extend(entries[i].Position.Span())
+		if slices.ContainsFunc(site.Ledger.Stamps(entries[i].ID), func(at event.Position) bool { return at.Term == site.Term() }) {
+			p.report.Unstamped--
+		}
+	}
+	p.roster.SupposeAdmitted(positions.Intersect(site.Void))
+	site.ApplyRevocations()
+	site.Extend(positions)
+	return p.takeIn(site.Ledger, entries)
 }
 
 // extend tells a history all that these phones would tell a server of what has been stamped.

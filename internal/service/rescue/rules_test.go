@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"crypto/rand"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,5 +88,21 @@ func TestAWriteIsNotFlaggedIfItsPhonesRevocationTrustsItsSecondStamp(t *testing.
 	site.Change(roster.Change{Revoke: write.ID.Phone, Bounded: true, Stamped: event.Spans{second.Seal.Span()}})
 	if _, export, notes := merge(t, phoneOf(site, 0, nil, first, second)); notes != "a" || strings.Contains(export, report.AfterRevocation) {
 		t.Error(export)
+	}
+}
+
+func TestAWriteThatItsAuthorBearsOutKeepsARevokedServersStamp(t *testing.T) {
+	site := runtest.NewSite(t, 1, "amal", "bea")
+	first := site.Stamp(site.Write(1, "a"))
+	b, c := site.Write(0, "b"), site.Write(0, "c")
+	void := site.Stamp(b)
+	revokeServer(t, site, event.Spans{first.Seal.Span()}, site.Roster.Vector())
+	got, export, notes := merge(t, phoneOf(site, 0, []event.Event{b, c}, first), phoneOf(site, 1, nil, void))
+	if notes != "abc" || got.Unstamped != 1 || got.ForReview > 0 || got.HasGaps() {
+		t.Errorf("the history has %q: %+v", notes, got)
+	}
+	survey, err := SurveyOf(strings.NewReader(export))
+	if must(t, err); !slices.Equal(survey.Extent, event.Spans{void.Seal.Span()}.FromStart()) || len(survey.Unused) > 0 {
+		t.Errorf("a site that imported it would await %v, but for %v", survey.Extent, survey.Unused)
 	}
 }
