@@ -66,10 +66,11 @@ func (s *Server) awaitForHolders(set event.Spans) (unsafe event.Spans) {
 }
 
 // unspread returns those of some safe positions for which a phone's spread copies are still wanted. They are not once their page is
-// thick, or the phone has the entries themselves: as its duty, or in the tail. Nor are they on a phone that is leaving, or at
-// a site that keeps no shares or has no room for them. A large body may never be thick, and has its own rules for copies.
+// thick, or the phone has the entries themselves: as its duty, or in the tail. Nor are they on a phone that is leaving or that
+// keeps nothing against a raid, or at a site that keeps no shares or has no room for them. A large body may never be thick, and
+// has its own rules for copies.
 func (s *Server) unspread(h *client, set event.Spans) event.Spans {
-	if !h.Keeps() || s.cfg.NoCustody || s.upkeep.accounts.PhonesFull() {
+	if !h.Keeps() || s.upkeep.accounts.Strict(h) || s.cfg.NoCustody || s.upkeep.accounts.PhonesFull() {
 		return nil
 	}
 	kept := h.Holdings.Whole.Intersect(h.Duty.Union(event.Spans{s.history.Filling()}))

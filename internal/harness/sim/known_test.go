@@ -12,9 +12,7 @@ import (
 // Each of these stories is expected to fail, in the words of its own bug. Any other failure is a new one.
 func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, failure := range map[string]string{
-		"N971":  `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
-		"N2610": `care waited: phone-\d still carries`,
-		"N3752": `care waited: phone-\d still carries`,
+		"N971": `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()

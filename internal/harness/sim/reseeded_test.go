@@ -23,6 +23,7 @@ func TestStoriesWithManySeeds(t *testing.T) {
 		"leaver-with-a-void-index":                       {86010662, 10},
 		"pulled-past-a-missing-link":                     {21, 10},
 		"safe-writes-stay-gone-after-a-power-cut":        {20, 20},
+		"strict-phone-drops-its-spread-copies":           {1, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -77,6 +77,7 @@ type account struct {
 	// As it last said.
 	shareBytes int64
 	keepsAll   bool
+	strict     bool
 
 	leavingSince time.Duration // when it was first seen to be retiring
 
@@ -101,7 +102,7 @@ func (a *Accounts) NoteFirstSync(h *clients.Client) {
 func (a *Accounts) NoteAppetite(h *clients.Client, appetite *wire.Appetite) {
 	h.Space.Room = appetite.Room
 	phone := a.phones.Of(h)
-	phone.keepsAll = appetite.KeepAll
+	phone.keepsAll, phone.strict = appetite.KeepAll, appetite.Strict
 	phone.shareBytes = appetite.ShareBytes
 }
 
@@ -116,6 +117,9 @@ func (a *Accounts) ShareBytes(h *clients.Client) int64 { return a.phones.Of(h).s
 
 // KeepsAll reports whether a phone keeps every page readable, and so takes no shares.
 func (a *Accounts) KeepsAll(h *clients.Client) bool { return a.phones.Of(h).keepsAll }
+
+// Strict reports whether a phone has said that it will keep nothing for the sake of a raid.
+func (a *Accounts) Strict(h *clients.Client) bool { return a.phones.Of(h).strict }
 
 // ReadsLarge reports whether a client is sent large bodies that it has no duty to keep.
 func (a *Accounts) ReadsLarge(h *clients.Client) bool {

@@ -1,6 +1,8 @@
 package sharebook
 
 import (
+	"slices"
+
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/safety/shareplan"
 	"lifeboat/internal/format/wire"
@@ -31,7 +33,7 @@ func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *sharep
 		Free:    h.Space.Free,
 		KeepAll: appetite.KeepAll,
 		Lean:    h.Slow(),
-		Partial: len(phone.otherShares) > 0,
+		Partial: anyReplaceable(phone.otherShares.Spans(), tally.Pages()),
 		Exposed: a.exposed(h, appetite, tally.Tally),
 		Site:    site,
 	})
@@ -52,6 +54,16 @@ func (s *Shares) Plan(c *clients.Session, appetite *wire.Appetite, tally *sharep
 	c.Released = c.Released.Union(plan.Release)
 	tally.Set(h.Member.Line, a.Keeper(h, tally.Tally))
 	return plan
+}
+
+// anyReplaceable is given the positions of a phone's shares of other seals. It reports whether any page of them is all here, so
+// that those shares will give way to new ones. A share of a page that has a hole stays for good, and nothing may wait for it to go.
+func anyReplaceable(others event.Spans, pages shareplan.Pages) bool {
+	if len(others) == 0 {
+		return false
+	}
+	holes := others.Minus(pages.Spans())
+	return slices.ContainsFunc(others.Pages(), func(page event.Span) bool { return !holes.Overlaps(page) })
 }
 
 // Announce is the message that tells a phone of its plan, or nil if there is nothing to tell. It also has the phone forget

@@ -27,7 +27,7 @@ type Wish struct {
 	Free    int64 // how many more it would undertake to keep
 	KeepAll bool  // it keeps every page readable, and so takes no shares
 	Lean    bool  // its link is slow, so it is spared the plain copies that others could keep
-	Partial bool  // it has shares that the server cannot account for, which take some of its room
+	Partial bool  // it has shares of other seals to be replaced, which comes before any growth
 	// Exposed is pages that it should keep whole even if they are thick, since a raid could leave too few of their shares.
 	Exposed event.Spans
 	Site    Site
