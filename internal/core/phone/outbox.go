@@ -89,7 +89,7 @@ type outbox struct {
 	// ids names the writes that are not refused, and largeIDs those of them that travel apart between phones.
 	ids, largeIDs stretch.Ranges
 
-	lastPictures uint32 // how many of this boot's last writes are pictures
+	lastPictures uint32 // how many of the last writes are pictures, in this boot or the one before
 
 	keepsForms bool // on the disk, for later boots
 

@@ -49,6 +49,7 @@ func (p *Phone) recallBoots() {
 	if len(o.unread) == 0 {
 		o.latest.Wrote = o.last.ID.Boot
 		o.latest.Number = o.last.Number
+		o.lastPictures = o.picturesAtLink()
 		return
 	}
 	if len(latest.Boots) > 0 && !slices.Contains(p.state.Boots, latest.Boots[len(latest.Boots)-1]) { // the state that was read is older
@@ -58,6 +59,14 @@ func (p *Phone) recallBoots() {
 	if o.latest.Wrote != 0 {
 		o.link = event.ID{Phone: o.next.Phone, Boot: o.latest.Wrote, Counter: event.EndOfBoot}
 	}
+}
+
+// picturesAtLink is how many of the previous boot's last writes are pictures that are not yet safe.
+func (o *outbox) picturesAtLink() (n uint32) {
+	for id := o.link; o.byID[id] != nil && o.byID[id].detached; id.Counter-- {
+		n++
+	}
+	return n
 }
 
 // saveBoots follows any change to the list.

@@ -98,6 +98,13 @@ func (e *Event) PicturesBefore() uint32 {
 	return uint32(min(n, uint64(max(e.ID.Counter, 1)-1)))
 }
 
+// PicturesBeforeLink is the same for the last writes of the boot that this one's follows. It is zero unless every earlier write
+// of this boot is a picture too.
+func (e *Event) PicturesBeforeLink() uint32 {
+	n, _, _ := cutNumber(e.Fields.Get(TagAfterPictures))
+	return uint32(min(n-uint64(e.PicturesBefore()), uint64(e.After.Counter)))
+}
+
 // Detached reports whether the event's body is a blob.
 func (e *Event) Detached() bool { return e.Fields != "" && e.Fields.Get(TagBlob) != "" }
 

@@ -47,8 +47,8 @@ func (h *History) stampBefore(skip order.Skip) event.Position {
 type stamp struct {
 	time  int64          // in Unix milliseconds
 	first event.Position // before any import
-	// picturesBefore is as event.Event gives it.
-	picturesBefore uint32
+	// These are as event.Event gives them.
+	picturesBefore, picturesBeforeLink uint32
 }
 
 // stampAt gives the end of time and no position while the entry cannot be read.
@@ -59,7 +59,8 @@ func (h *History) stampAt(at event.Position) stamp {
 		if err != nil || len(entries) == 0 {
 			return stamp{time: math.MaxInt64}
 		}
-		h.stamps[at] = stamp{time: entries[0].Stamped * 1000, first: entries[0].FirstStamp(), picturesBefore: entries[0].PicturesBefore()}
+		e := &entries[0]
+		h.stamps[at] = stamp{time: e.Stamped * 1000, first: e.FirstStamp(), picturesBefore: e.PicturesBefore(), picturesBeforeLink: e.PicturesBeforeLink()}
 	}
 	return h.stamps[at]
 }

@@ -29,8 +29,12 @@ func (h *History) Bare(set event.Spans) event.Spans {
 
 // picturesIn is the last writes of a skip, as far as the one that follows them says that they are pictures.
 func (h *History) picturesIn(skip order.Skip) stretch.Ranges {
-	n := h.afterSkip(skip).picturesBefore
-	if skip.Linked || n == 0 || n > skip.Last {
+	next := h.afterSkip(skip)
+	n := next.picturesBefore
+	if skip.Linked {
+		n = next.picturesBeforeLink
+	}
+	if n == 0 || n > skip.Last {
 		return nil
 	}
 	ids := stretch.Only(skip.First)

@@ -16,7 +16,7 @@
 //   - A picture is a write of the kinds that docs/reference/commands.md lists, of 8 KiB to 16 MiB. Any other large body is a
 //     record, and a missing one is a gap.
 //   - With no server, a picture is copied whole. If it is lost before that, or before it has spread, and a later write of its
-//     author's was not, it is listed as a write that never came, of no known kind.
+//     author's was not, it is counted as a missing picture by that write's word. One of 0.8.0 is listed as a write of no known kind.
 //   - A holder that may not read hands over its pictures whole, in their authors' order.
 //   - While a rebuild fetches records, pictures all but stop. New ones go next, then those of patients in care, and then the
 //     rest, the newest first. One that somebody opens waits only for the charts in use.
