@@ -8,4 +8,4 @@ The engine now reads the store's owner before it dials. `TestAStoreKnowsThatItHa
 **Restarts after a full disk.** A server heard a boot that the phone had no room to mark as heard. Eight starts later that boot had left the phone's list, so the phone passed for a restored backup. A handshake that is cut does the same.
 The phone now keeps the boots since its last known welcome, up to 48, which is what fits in a vital record. `TestAnyBootThatAServerMayHaveHeardStaysListed` shows it.
 
-**Cost.** One read for each dial, and up to 360 bytes in the first handshake after many starts. After about 47 starts with no server, the false exception can still come: a full disk can record nothing, and the list has a bound. That is N3753, and `TestAPhoneThatHadAFullDiskIsNoCopyAfterAnyNumberOfStarts` is expected to fail.
+**Cost.** One read for each dial, and up to 360 bytes in the first handshake after many starts. More starts than that were [N3753](N3753-many-starts-after-a-full-disk.md).

@@ -12,7 +12,7 @@ func TestAnyBootThatAServerMayHaveHeardStaysListed(t *testing.T) {
 	const marker, heard = 1, 20
 	var boots []uint64
 	start := func(boot, heard uint64) {
-		boots = trimBoots(append(boots, boot), heard, func(b uint64) bool { return b == marker })
+		boots, _ = trimBoots(append(boots, boot), heard, func(b uint64) bool { return b == marker })
 	}
 	for boot := range uint64(heard) {
 		start(boot+1, boot)

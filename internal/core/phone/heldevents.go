@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -8,6 +9,38 @@ import (
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
+
+// reportHeld follows a mirror's welcome, so that it is not sent again what it has for review.
+func (p *Phone) reportHeld() {
+	if p.mirror == nil {
+		return
+	}
+	var ids []event.ID
+	for _, key := range slices.Sorted(maps.Keys(held.List(p.store))) {
+		if id, err := held.ID(key); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	for some := range slices.Chunk(ids, wire.MaxHeldNames) {
+		p.send(&wire.HeldForReview{IDs: some})
+	}
+}
+
+func (p *Phone) onForReview(m *wire.ForReview) error {
+	if p.mirror == nil {
+		return errors.New("records for review, which only a server is sent")
+	}
+	stored := &wire.HeldForReview{Asked: true}
+	for _, one := range m.Copies {
+		id, err := one.Put(p.store)
+		if err != nil {
+			return err
+		}
+		stored.IDs = append(stored.IDs, id)
+	}
+	p.send(stored)
+	return nil
+}
 
 // sendVoids says where a mirror's held events had been stamped. Without that they would not replace each other.
 func (p *Phone) sendVoids() {

@@ -120,8 +120,9 @@ func SiteOf(st store.Store) (trust.Key, error) {
 }
 
 const (
-	stateKey = "ps"
-	heardKey = "pw" // the last boot that a server welcomed
+	stateKey   = "ps"
+	heardKey   = "pw" // the last boot that a server welcomed
+	earlierKey = "pE" // the boots since that one which the list has no room for
 	// A phone lists this many boots, and more while any of them may be the last that a server has heard.
 	usualBoots = 8
 	maxBoots   = 48 // a store keeps a copy of a vital record only if it is small
@@ -151,20 +152,33 @@ func (p *Phone) startBoot(boot uint64) {
 	var heard uint64
 	_ = pack.Load(p.store, heardKey, &heard) // there is none before the first welcome
 	marksLine := func(b uint64) bool { return roster.Clone{Phone: p.outbox.next.Phone, Boot: b}.Line() == line }
-	p.state.Boots = trimBoots(append(p.state.Boots, boot), heard, marksLine)
+	var overflow []uint64
+	if p.state.Boots, overflow = trimBoots(append(p.state.Boots, boot), heard, marksLine); len(overflow) > 0 {
+		earlier := append(p.earlierBoots(), overflow...)
+		p.store.Put(earlierKey, pack.Record(earlier[:min(len(earlier), wire.MaxEarlierBoots)])) // a full disk came before the starts
+	}
 	p.saveBoots()
 }
 
 // trimBoots drops the oldest, but never one that marks this device as a clone, or the last that is known to have been heard.
-// A server may have heard a later one too, while the disk was full or in a handshake that was cut, so those go last.
-func trimBoots(boots []uint64, heard uint64, marksLine func(uint64) bool) []uint64 {
+// A server may have heard a later one too, while the disk was full or in a handshake that was cut, so those go last,
+// and are given as its overflow.
+func trimBoots(boots []uint64, heard uint64, marksLine func(uint64) bool) (kept, overflow []uint64) {
 	for len(boots) > usualBoots {
 		oldest := slices.IndexFunc(boots, func(b uint64) bool { return b != heard && !marksLine(b) })
-		if oldest > slices.Index(boots, heard) && len(boots) <= maxBoots {
-			break
+		if oldest > slices.Index(boots, heard) {
+			if len(boots) <= maxBoots {
+				break
+			}
+			overflow = append(overflow, boots[oldest])
 		}
 		boots = slices.Delete(boots, oldest, oldest+1)
 	}
+	return boots, overflow
+}
+
+func (p *Phone) earlierBoots() (boots []uint64) {
+	_ = pack.Load(p.store, earlierKey, &boots) // there are seldom any
 	return boots
 }
 
@@ -173,6 +187,9 @@ func (p *Phone) noteWelcomed() {
 	var heard uint64
 	if pack.Load(p.store, heardKey, &heard) != nil || heard != p.outbox.next.Boot {
 		p.store.Put(heardKey, pack.Record(p.outbox.next.Boot))
+		if len(p.earlierBoots()) > 0 {
+			p.store.Delete(earlierKey)
+		}
 	}
 }
 

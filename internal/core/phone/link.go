@@ -181,7 +181,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	l.server = &m.Cert
 	l.serversTerm = m.Term
 	l.lag = now.Mono - l.began
-	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
+	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Earlier: p.earlierBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
 	proof.Keys = p.Keys().Fingerprint()
 	if p.mirror == nil && p.roster.RescueAddress(proof.Phone).Phone == 0 {
 		proof.RescueAddress = new(p.Consent().Address())
@@ -253,6 +253,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	p.passOnRoster()
 	p.offerRivalKeys()
 	p.reportPile()
+	p.reportHeld()
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
@@ -373,6 +374,8 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		p.onSetClock(now, m)
 	case *wire.Anchored:
 		p.onAnchored(m)
+	case *wire.ForReview:
+		return p.onForReview(m)
 	case *wire.Piled:
 		return p.onPiled(m)
 	case *wire.SiteStanding:

@@ -103,7 +103,7 @@ func (s *Server) identify(c *session) (*client, error) {
 	if s.mustStay(member, proof.Boots) {
 		return nil, admission.ErrNotYet
 	}
-	return h, s.checkBoots(h, proof.Boots)
+	return h, s.checkBoots(h, slices.Concat(proof.Earlier, proof.Boots))
 }
 
 // checkBoots keeps a device waiting if its boots change the roster, since it may then be on another line.

@@ -6,7 +6,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // passesForACopyAfter has a server hear a start that the phone has no room to mark as heard. So many with no server follow.
@@ -27,8 +26,9 @@ func passesForACopyAfter(t *testing.T, starts int) bool {
 }
 
 func TestAPhoneThatHadAFullDiskIsNoCopyAfterAnyNumberOfStarts(t *testing.T) {
-	if passesForACopyAfter(t, 40) {
-		t.Fatal("after 40 starts, the phone is listed as two")
+	for _, starts := range []int{40, 60, 500} {
+		if passesForACopyAfter(t, starts) {
+			t.Errorf("after %d starts, the phone is listed as two", starts)
+		}
 	}
-	knownbug.Expect(t, "N3753", !passesForACopyAfter(t, 60), "after 60 starts, the phone is listed as two")
 }

@@ -78,7 +78,7 @@ func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	case *wire.Ping, *wire.Table, *wire.Called, *wire.Goodbye, *wire.Report, *wire.Remnants, *wire.LostWrite, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
 		*wire.Listening, *wire.Voids, *wire.Waiting, *wire.Ack, *wire.Chunk, *wire.Got, *wire.Echo,
 		*wire.Begun, *wire.Sample, *wire.KitWord, *wire.NoRoom, *wire.Erased, *wire.LogHeld, *wire.LogSegments,
-		*wire.Accesses, *wire.RivalKeys, *wire.Roster, *wire.Found, *wire.ProveCarried, *wire.Witness, *wire.PileHeld:
+		*wire.Accesses, *wire.RivalKeys, *wire.Roster, *wire.Found, *wire.ProveCarried, *wire.Witness, *wire.PileHeld, *wire.HeldForReview:
 		return true, true // these show no record, and every phone keeps copies
 	}
 	return false, false

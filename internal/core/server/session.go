@@ -113,6 +113,8 @@ func (s *Server) dispatch(now clock.Now, c *session, m wire.Message) error {
 		return s.relay.Receive(c, m)
 	case *wire.Report:
 		return s.onReport(c, m)
+	case *wire.HeldForReview:
+		s.onHeldForReview(c, m)
 	case *wire.PileHeld:
 		s.onPileHeld(c, m)
 	case *wire.Remnants:
@@ -231,6 +233,7 @@ func (s *Server) resetSession(c *session) {
 	s.upkeep.syncer.Reset(c)
 	s.upkeep.caveatsTold.Reset(c)
 	s.upkeep.piles.Reset(c)
+	s.rebuild.review.ResetMirror(c)
 	s.roll.Reset(c)
 	s.relay.Reset(c)
 	s.writes.replicator.Reset(c)

@@ -3,7 +3,9 @@ package server
 import (
 	"time"
 
+	"lifeboat/internal/core/server/air/delivery"
 	"lifeboat/internal/core/server/safety/repair"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 )
 
@@ -28,6 +30,30 @@ func (s *Server) tendQueue() {
 		unsettled := s.working() || s.ledger.Behind() || s.rebuild.salvager.Busy()
 		q.Wrap(unsettled || s.upkeep.accounts.PhonesFull(), s.stampWrapper)
 		s.Commit()
+		if due && !unsettled && !q.HasNews() {
+			for _, h := range s.clients.Mirrors {
+				s.sendUnwrapped(h.Session)
+			}
+		}
+	}
+}
+
+// sendUnwrapped leaves out the server's own copy, whose host puts those records there.
+func (s *Server) sendUnwrapped(c *session) {
+	if c == nil || !c.Fenced || *c.Client.Mirror == s.cfg.Identity.Cert.Key {
+		return
+	}
+	if read := s.rebuild.review.NextForMirror(c); read != nil {
+		s.air.lanes.Add(c, delivery.Routine, delivery.Message{Build: read, Large: true, Idle: true})
+	}
+}
+
+func (s *Server) onHeldForReview(c *session, m *wire.HeldForReview) {
+	if c.Client.Mirror == nil || s.cfg.Rehearsal != nil {
+		return
+	}
+	if s.rebuild.review.NoteMirrored(c, m); m.Asked {
+		s.sendUnwrapped(c)
 	}
 }
 

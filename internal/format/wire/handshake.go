@@ -42,19 +42,24 @@ func Transcript(hello *Hello, challenge *Challenge, binding []byte) []byte {
 
 // Proof says who the client is.
 type Proof struct {
-	_      struct{} `cbor:",toarray"`
-	Phone  event.PhoneID
-	Boots  []uint64 // the latest on this disk, ending with the present one
-	Roster roster.Vector
-	Join   *Join       // from a phone whose enrolment is not done yet
-	Mirror *trust.Cert // from a spare or a copy, in place of Phone
-	Keys   uint32      // the fingerprint of the Keys that the phone holds, or zero
+	_     struct{} `cbor:",toarray"`
+	Phone event.PhoneID
+	Boots []uint64 // the latest on this disk, ending with the present one
+	// Earlier has the boots that no longer fit there, and of which a server may yet have heard one last. Few phones have any.
+	Earlier []uint64
+	Roster  roster.Vector
+	Join    *Join       // from a phone whose enrolment is not done yet
+	Mirror  *trust.Cert // from a spare or a copy, in place of Phone
+	Keys    uint32      // the fingerprint of the Keys that the phone holds, or zero
 	// RescueAddress is set unless the phone's roster has it.
 	RescueAddress *unlock.Address
 	// Report goes to a server that has yet to open a term, which can then fetch history with no Welcome.
 	Report    *Report
 	Signature trust.Signature
 }
+
+// MaxEarlierBoots is the most in a Proof.
+const MaxEarlierBoots = 4096
 
 // Message is what the client signs: the transcript, and the rest of the proof.
 func (p Proof) Message(transcript []byte) []byte {

@@ -118,7 +118,8 @@ func (g *Gate) Challenge(c *clients.Session, hello *wire.Hello, term event.Term)
 // TakeProof puts a client that has answered its challenge in the lobby.
 func (g *Gate) TakeProof(c *clients.Session, proof *wire.Proof) error {
 	h := g.handshakes.Of(c)
-	if h.transcript == nil || h.proof != nil || len(proof.Boots) == 0 || len(proof.Boots) > maxBootsShown {
+	if h.transcript == nil || h.proof != nil || len(proof.Boots) == 0 || len(proof.Boots) > maxBootsShown ||
+		len(proof.Earlier) > wire.MaxEarlierBoots {
 		return ErrHangUp
 	}
 	h.proof = proof

@@ -149,7 +149,7 @@ func Of(f Facts) Exposure {
 	x.Warnings = append(x.Warnings, f.writtenOffWarnings()...)
 	if f.Unwrapped > 0 {
 		x.Warnings = append(x.Warnings, fmt.Sprintf("Records that await review, and that the phones have not been given: %d. "+
-			"Only this server and its USB copy are known to have them. Have a clinician decide them soon.", f.Unwrapped))
+			"They are only on this server, and on any spare, mirror or USB copy. Have a clinician decide them soon.", f.Unwrapped))
 	}
 	x.Ward, x.WorstWard = f.worstWard(ofWard, copies[0], x.Server)
 	return x

@@ -63,7 +63,7 @@
 //   - A record that awaits review is stamped in a wrapper, and is as safe as that is. It stays on phones and in archives even
 //     if it is rejected. So that a thief cannot fill the phones, only 8 MiB of one author's and 32 MiB in all are wrapped until
 //     some are accepted, with as much again for pictures, and none while the phones are full. The rest stay on the server, on
-//     its USB copy and where they came from, and `if_server_died` counts them. Imported ones are always wrapped.
+//     its spares, mirrors and USB copy, and where they came from, and `if_server_died` counts them. Imported ones are always wrapped.
 //   - The roster also names up to 2,048 events that await review. A replacement that lacks their wrappers lists them under
 //     `except` until a phone brings them. It also marks their charts until their author is next written off, unless only 0.7.0
 //     ever had their bodies.

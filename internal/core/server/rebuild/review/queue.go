@@ -49,6 +49,8 @@ type Queue struct {
 	alike map[[2]event.Position]bool            // whether two stamps are of the same bytes
 	asked clients.Notes[*clients.Session, bool] // whether a mirror has been asked for its held events
 
+	mirrors clients.Notes[*clients.Session, mirrored]
+
 	room
 	wrapping wrapping
 	compared event.Spans // the second stamps that FindTwins has looked at

@@ -12,7 +12,7 @@ import (
 // A held record outlives its server as any other does, because the server stamps it inside a wrapper. This file fills the queue
 // from the wrappers in the history, and says which records still need theirs.
 
-// Phones keep wrappers for good, so a thief must not be able to fill them. A record beyond these bounds stays on the server and
+// Phones keep wrappers for good, so a thief must not be able to fill them. A record beyond these bounds stays on the servers and
 // where it came from, until an acceptance makes room. What an operator has imported is wrapped in any case.
 // Pictures have as much again, so that they take no record's room.
 const (
@@ -324,7 +324,7 @@ func (q *Queue) Uncopied(unsafe func(event.Spans) event.Spans) int {
 	return n
 }
 
-// Unwrapped is the held events that are in no wrapper, in each author's order. No phone, spare or mirror is given those.
+// Unwrapped is the held events that are in no wrapper, in each author's order. No phone is given those.
 func (q *Queue) Unwrapped() []event.ID {
 	hasBody := map[event.ID]bool{}
 	for s, done := range q.wrapping.done {
