@@ -10,6 +10,6 @@
 
 **Rejected.** Holding every listed write would also hold a sound carer's own, which is listed only because a revoked server stamped it or a revoked phone carried it.
 
-**Not covered.** A write that is not yet listed when the role changes back is taken as a carer's. That includes any beyond the 2,048 that the roster lists at once.
+**Later.** Writes that the roster had not listed were [N4250](N4250-unlisted-writes-join-with-their-role.md).
 
 **Cost.** No format changes.

@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/unlock"
 )
@@ -25,7 +26,17 @@ func (s *Server) ChangeRole(name string, role roster.Role) error {
 	if m.Role.Writes() && !role.Writes() {
 		change.Written = s.writtenBy(m.Phone)
 	}
+	if !m.Role.Writes() && role.Writes() {
+		change.Forbidden = s.forbiddenOf(m)
+	}
 	return s.announce(change)
+}
+
+// forbiddenOf is the writes that a phone is known to have made against its role. The roster lists only some of those by itself.
+func (s *Server) forbiddenOf(m roster.Member) stretch.Ranges {
+	const mostRanges = 1024
+	ids := s.rebuild.review.HeldOf(m.Phone).Union(s.writes.holders.CarriedOf(m.Phone)).Minus(m.WrittenAsCarer)
+	return ids[:min(len(ids), mostRanges)]
 }
 
 // ChangeCarers adds carers to the roster, or removes them.

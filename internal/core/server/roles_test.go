@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/wire"
@@ -264,5 +265,31 @@ func TestAReadersHeldWriteStillAwaitsReviewOnceItsPhoneIsACarersAgain(t *testing
 	s.wake(phones[3])
 	if s.run(5 * time.Second); s.told[held] != event.Safe {
 		t.Errorf("once accepted, it is %q", s.told[held])
+	}
+}
+
+func TestAReadersWritesThatTheRosterCannotListStillAwaitReviewOnceItsPhoneIsACarersAgain(t *testing.T) {
+	const written = review.MaxListed + 50
+	s, phones := withRoles(t, []string{"a", "b", "c", "away"})
+	s.putAway(phones[3])
+	for range written {
+		s.allergy(phones[3])
+	}
+	check(t, s.server.ChangeRole("away", roster.RoleReader))
+	s.wake(phones[3])
+	s.run(10 * time.Second)
+	s.expectReview(written)
+	check(t, s.server.ChangeRole("away", roster.RoleCarer))
+	s.run(time.Second)
+	for _, fault := range []func(){func() {}, s.replace} {
+		fault()
+		s.putAway(phones...)
+		phones[3] = s.boot(phones[3].disk)
+		s.wake(phones...)
+		s.run(10 * time.Second)
+		if events := s.server.Status().Events; events > 0 {
+			t.Fatalf("%d of them are in the history", events)
+		}
+		s.expectReview(written)
 	}
 }

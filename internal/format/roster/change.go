@@ -149,6 +149,8 @@ type Change struct {
 	Bounded bool `cbor:"70,keyasint,omitempty"`
 	// Written goes with a Revoke or a Role: the writes that the phone was known to have made, and that were not yet safe.
 	Written stretch.Ranges `cbor:"140,keyasint,omitempty"`
+	// Forbidden goes with a Role: the writes that the phone was known to have made under one that did not allow them.
+	Forbidden stretch.Ranges `cbor:"141,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.

@@ -110,6 +110,7 @@
 //     Without it the record's own term is too, and all earlier terms if key 33 is absent.
 //   - Key 71, beside the end of a retirement: the latest boots of the device that erased itself.
 //   - Key 140, beside a phone's revocation: the ranges of ids that it was known to have written.
+//   - Key 141, beside a role that lets a phone write again: the ranges of ids that it was known to have written without the right.
 //   - Key 341, beside a phone's revocation: when it was seized, in Unix milliseconds.
 //   - Key 228, beside a standby: the CRC-32 of the list of phones that its disk is locked against.
 //   - Key 243, beside an enrolment: the phone's role.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 )
 
@@ -51,12 +52,10 @@ type RoleChange struct {
 
 func (r *Roster) changeRole(at event.Position, c *Change) {
 	change := c.Role
-	if r.heldForRole == nil {
-		r.heldForRole = map[event.ID]bool{}
-	}
+	r.heldForRole = r.heldForRole.Union(stretch.RangesOf(c.Forbidden...))
 	for id := range r.reviewed {
 		if id.Phone == change.Phone && r.RoleForbids(id) {
-			r.heldForRole[id] = true
+			r.heldForRole.Add(id)
 		}
 	}
 	s := subject{about: aboutRole, line: change.Phone}
@@ -95,11 +94,11 @@ func (r *Roster) stampedBefore(w word) (before event.Spans) {
 }
 
 // RoleForbids reports whether a write must stay out of the history until an operator accepts it, because its phone is
-// not a carer's, or was not when the write was held. A write that the phone was known to have made while it was one is allowed.
+// not a carer's, or was not when the write became known. A write that the phone was known to have made while it was one is allowed.
 func (r *Roster) RoleForbids(id event.ID) bool {
 	i, listed := r.byLine[id.Phone]
 	byPresentRole := listed && !r.members[i].Role.Writes() && !r.members[i].WrittenAsCarer.Has(id)
-	return (byPresentRole || r.heldForRole[id]) && !r.reviewed[id]
+	return (byPresentRole || r.heldForRole.Has(id)) && !r.reviewed[id]
 }
 
 // MayWrite reports whether the phone is a carer's, and is not revoked.

@@ -33,8 +33,8 @@ type state struct {
 	leftShares
 	groupsDealt int64
 	barsRevoked bool
-	heldForRole map[event.ID]bool // listed for review under a role that their phone has since left
-	unerased    []event.PhoneID   // revoked for good, and not by retiring
+	heldForRole stretch.Ranges  // forbidden by a role that their phone has since left
+	unerased    []event.PhoneID // revoked for good, and not by retiring
 	settings    map[string]string
 	carers      map[string]Carer  // by CarerKey
 	everCarers  map[string]string // the names of those, and of the removed

@@ -57,7 +57,7 @@ var voidRules = []voidRule{
 	{field: "Retire", fate: held, outOfKit: held},
 	{field: "Close", fate: held, outOfKit: held},
 	{field: "Assign", fate: held, outOfKit: held},
-	{field: "Role", fate: held, outOfKit: held},
+	{field: "Role", fate: held, outOfKit: held, with: []string{"Forbidden"}},
 	{field: "Carers", fate: held, outOfKit: held, with: []string{"OnlyPINs"}},
 	{field: "Relisted", fate: held, outOfKit: held},
 	{field: "Dismiss", fate: held, outOfKit: held},

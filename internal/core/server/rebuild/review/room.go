@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/held"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
@@ -44,6 +45,17 @@ func (q *Queue) turnAway(e *event.Event) {
 		q.sightings[e.ID] = sighting{Charts: []event.Entity{silence.AnyChart}}
 	}
 	q.history.NoteHeld(e.ID)
+}
+
+// HeldOf is one phone's writes that are held or have been turned away, and are not in the history.
+func (q *Queue) HeldOf(phone event.PhoneID) stretch.Ranges {
+	var ids []stretch.Range
+	for _, id := range slices.AppendSeq(q.IDs(), maps.Keys(q.turnedAway)) {
+		if id.Phone == phone {
+			ids = append(ids, stretch.Only(id))
+		}
+	}
+	return stretch.RangesOf(ids...)
 }
 
 // givenUp reports whether an event's phone has been written off since the roster listed it. Its charts are then marked no longer.
