@@ -10,7 +10,7 @@
 
 **A first design failed.** It excluded every seal that was not vouched for, at once. Honest phones that had been away hold other seals: the small runs that a page was made from. Where those were all that was left, safe records went to review and not to the chart. `TestTheValidStartOfAnExcludedPageIsSalvaged` and the simulator's seeds 9101686 and 9102256 showed that. Now nothing changes until there is proof.
 
-**A limit of promise 7.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeds a recorded forgery, and does not look for one. `TestAForgedPartOfAPageIsDeclaredUncheckedAndGoesOnceTheRestComes` holds the server to that limit. It replaces a test that asked for the part to be hidden.
+**A limit of promise 7.** A forged part of a page is believed until the rest of that page comes, and the site has gaps meanwhile. Nothing can vouch for what the revoking server lacked, or took in forged. A rescue with no kit heeded a recorded forgery, and did not look for one until [N4252](N4252-rescue-believes-a-forged-page.md). `TestAForgedPartOfAPageIsDeclaredUncheckedAndGoesOnceTheRestComes` holds the server to that limit. It replaces a test that asked for the part to be hidden.
 
 **A second attempt** excluded only those of the revoked key's seals that were not vouched for and did not span the page. That test then passed. But the two saved entries of an honest phone that had been away
 went to review and left its chart empty, and seed 9101686 lost a write from the history again. A phone's small run and a thief's are both that key's seal on part of a page, and a fingerprint of the whole page cannot tell them apart.

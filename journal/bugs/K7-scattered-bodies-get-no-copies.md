@@ -16,4 +16,4 @@ Such bodies also kept any phone that named them from retiring, and were counted 
 
 **Tests.** `lonebodies_test.go`. `TestWaitingForPhonesCostsNoMemoryForEachHole` had demanded that those bodies stay thin, and now demands their copies.
 
-**Cost.** Two messages, and about 30 bytes a page in a keeper's list. Remnants take only spare room: they leave a sixteenth of it, and a quarter while phones are expected. A page that ends in under 256 stretches, and never whole, keeps any remnants that were already sent. The simulator's pages are too small to have any.
+**Cost.** Two messages, and about 30 bytes a page in a keeper's list. While phones are expected, remnants leave a quarter of each room. At first they always left a sixteenth, which was [N4251](N4251-recovered-scraps-get-no-room.md). A page that ends in under 256 stretches, and never whole, keeps any remnants that were already sent. The simulator's pages are too small to have any.

@@ -18,7 +18,7 @@ Setting the two side by side showed seven more differences, which are gone too:
 - It flagged a write whose second stamp the revocation trusts (the tester's lead).
 - It sent a revoked server's rejected records to review again (the tester's lead).
 
-**Not done.** Running a whole server inside the rescue would leave no second copy of any rule, but a server needs a certificate from the kit, which is what has been lost. The sorting of excluded runs is still the rescue's own, and it does not look for forged pages.
+**Not done.** Running a whole server inside the rescue would leave no second copy of any rule, but a server needs a certificate from the kit, which is what has been lost. The sorting of excluded runs is still the rescue's own, and it did not look for forged pages until [N4252](N4252-rescue-believes-a-forged-page.md).
 
 **Tests.** `rescue/rules_test.go`, and "revoke the server" with "a rescue" in `TestNoActClosesAWayBack`.
 

@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/format/runstore"
+	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -196,4 +197,24 @@ func TestThePhonesNeededBringBackTheRemnantsToo(t *testing.T) {
 	if x, without := s.server.Exposure(), len(s.phones)-len(keepersOf(s.phones)); x.PhonesNeeded != without+1 {
 		t.Errorf("%d phones have none of them, and it promises %+v", without, x.Promise)
 	}
+}
+
+func TestScatteredBodiesGetTheRoomThatAFullSiteKeepsForRepairs(t *testing.T) {
+	var free int64
+	s, _ := scrapSite(t, essentialsOf)
+	s.alter = func(m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Report:
+			m.Free = min(m.Free, free)
+		case *wire.Ack:
+			if m.Free != nil {
+				m.Free = new(min(*m.Free, free))
+			}
+		}
+	}
+	s.rebuildFrom(s.phones...)
+	s.syncAll()    // by which the server learns each phone's room
+	free = 500_000 // about a hundredth of that
+	s.syncAll()
+	s.expectCopied()
 }

@@ -37,6 +37,7 @@ type site struct {
 	fetched int
 	// passes, if set, sees every message, and says whether it arrives.
 	passes func(wire.Message) bool
+	alter  func(wire.Message) // if it is set, it may change what a phone sends
 	// slow, if set, is a phone that takes long to receive whatever is paced.
 	slow *phone.Phone
 	// afterJob sees the server between a job and the next Drain, as a host's reader may.
@@ -140,6 +141,11 @@ func (s *site) step() (busy bool) {
 				s.now.Mono += crossing
 				got.Spread = crossing.Microseconds()
 				data = wire.Encode(got)
+			}
+			if s.alter != nil {
+				m := must(wire.Decode(data))
+				s.alter(m)
+				data = wire.Encode(m)
 			}
 			if s.passes == nil || s.passes(must(wire.Decode(data))) {
 				s.server.Receive(s.serverNow(), conn, data)

@@ -11,6 +11,8 @@ import (
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/rescue"
+	"lifeboat/internal/service/rescue/bundle"
 )
 
 func TestARevokedServerCannotSealOtherContentForValidPositions(t *testing.T) {
@@ -170,5 +172,34 @@ func carryOnly(t *testing.T, carrier *phone.Phone, runs ...run.Run) {
 	for _, r := range runs {
 		_, _, err := store.Add(r)
 		check(t, err)
+	}
+}
+
+func TestARescueFindsARevokedServersForgery(t *testing.T) {
+	for name, phones := range map[string]int{"the carrier alone": 1, "every phone": 4} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server.Config{}, make([]phone.Config, 4)...)
+			s.writeOn(s.phones, 3)
+			s.syncAll()
+			thief, forged := s.forge()
+			s.replaceAndRevoke(s.phones)
+			s.syncAll()
+			carryOnly(t, s.phones[0], thief.Seal(forged, run.Page, codec.Quick))
+			var pool rescue.Pool
+			for _, p := range s.phones[:phones] {
+				check(t, pool.Add(bundle.Of(p)))
+			}
+			rescued := must(pool.Merge())
+			var file strings.Builder
+			check(t, rescued.WriteLines(&file))
+			for line, err := range rescue.Lines(strings.NewReader(file.String())) {
+				if check(t, err); strings.Contains(string(line.Body), "999") && !line.ForReview {
+					t.Errorf("the forgery is in the history: %s", line.Body)
+				}
+			}
+			if whole := phones > 1; rescued.HasGaps() == whole || whole && rescued.Events != len(forged) {
+				t.Errorf("the rescue says %+v", rescued.Report)
+			}
+		})
 	}
 }

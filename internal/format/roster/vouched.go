@@ -51,6 +51,10 @@ func (v *vouched) noteForgery(at event.Position, found event.Term) {
 	v.forged[at.Page()] = found
 }
 
+// SupposeForged notes a forgery with no record, as SupposeAdmitted does an admission. No seal of its page then counts that was
+// not vouched for.
+func (r *Roster) SupposeForged(at event.Position) { r.noteForgery(at, r.Highest()) }
+
 // Vouchings is the roster's own list, to be read and not kept.
 func (r *Roster) Vouchings() []Vouching { return slices.Clip(r.vouchings) }
 

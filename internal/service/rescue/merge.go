@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -44,15 +45,13 @@ func (h *History) showsBeginnings(term event.Term) bool {
 // no server stamped come last, in a term of their own.
 func (p *Pool) Merge() (*History, error) {
 	coded, codedVoid := p.decodeShares()
-	p.applyRoster()
+	p.noteAbsent()
 	offers, locked := p.offers()
-	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
-	l := site.Ledger
-	p.absorb(l)
-	valid, doubtful, named := p.sortOutExcluded()
-	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
+	site, doubtful, named, err := p.openWithoutForgeries()
+	if err != nil {
 		return nil, err
 	}
+	l := site.Ledger
 	queue := review.OpenQueue(site, memstore.New())
 	queue.Unbounded = true
 	if err := p.fillHoles(l, queue, offers); err != nil {
@@ -96,6 +95,31 @@ func (p *Pool) Merge() (*History, error) {
 	h.ForReview = len(h.review)
 	h.noteOmitted(site, queue, named, notHeld(l, p.unread))
 	return h, nil
+}
+
+// openWithoutForgeries makes a history of the runs, and gives what sortOutExcluded leaves out of it. If any page differs from
+// what a server has vouched for, it begins again without that page's other seals, as a server would.
+func (p *Pool) openWithoutForgeries() (site *history.History, doubtful []event.Entry, named []event.ID, _ error) {
+	damage := slices.Clip(p.report.Damage)
+	for forged := true; forged; {
+		p.report.Damage, forged = damage, false
+		p.sortRuns()
+		site = history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
+		p.absorb(site.Ledger)
+		var valid []event.Entry
+		valid, doubtful, named = p.sortOutExcluded()
+		valid = slices.DeleteFunc(valid, func(e event.Entry) bool { return site.Ledger.Holds(e.Position) })
+		if err := p.takeIn(site.Ledger, valid); err != nil {
+			return nil, nil, nil, err
+		}
+		voucher := review.NewVoucher(site)
+		for at, found := voucher.Forgery(); found; at, found = voucher.Forgery() {
+			p.roster.SupposeForged(at)
+			damage, forged = append(damage, fmt.Sprintf("a phone has a revoked server's forgery of the page of %s", at)), true
+		}
+	}
+	clear(p.runs)
+	return site, doubtful, named, nil
 }
 
 // stampOffers stamps or holds each write that is not in the history yet.

@@ -85,10 +85,8 @@ func (r Report) HasGaps() bool {
 // Add takes in one phone, checking the roster's signatures and every seal.
 func (p *Pool) Add(b bundle.Bundle) error {
 	if p.roster == nil {
-		st := memstore.New()
 		p.site = b.Site
-		p.roster = roster.Load(st, b.Site)
-		p.runStore = runstore.Open(st)
+		p.roster = roster.Load(memstore.New(), b.Site)
 		p.read = map[event.PhoneID]trust.Lineage{}
 		p.made = map[event.PhoneID]int64{}
 		p.runs = map[runstore.Mark]run.Run{}
@@ -147,11 +145,14 @@ func (p *Pool) noteUnread(b bundle.Bundle) {
 	p.unopened = p.unopened.Union(event.SpansOf(slices.DeleteFunc(b.Unread.Positions, func(s event.Span) bool { return !s.Valid() })...))
 }
 
-// applyRoster acts on the revocations, now that every phone has told of those it knows.
-func (p *Pool) applyRoster() {
+// sortRuns acts afresh on the revocations, now that every phone has told of those it knows.
+func (p *Pool) sortRuns() {
+	p.runStore, p.excluded, p.dockets = runstore.Open(memstore.New()), nil, nil
 	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
 		r := p.runs[mark]
-		delete(p.runs, mark)
+		if len(p.roster.Vouchings()) == 0 { // nothing can then prove a forgery, so its memory is not needed again
+			delete(p.runs, mark)
+		}
 		if run.IsDocket(r.Seal.Span()) {
 			p.dockets = append(p.dockets, r)
 		} else if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) {
@@ -160,6 +161,10 @@ func (p *Pool) applyRoster() {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 	}
+}
+
+// noteAbsent names the phones that were not given, and those that missed a change of kit.
+func (p *Pool) noteAbsent() {
 	for _, m := range p.roster.Members() {
 		switch itsKit, read := p.read[m.Line]; {
 		case !read && !m.Revoked && !m.WrittenOff:

@@ -23,8 +23,7 @@ func (r *Replicator) gleanings(set event.Spans) event.Spans {
 	return set.Intersect(event.SpansOf(all...))
 }
 
-// offerGleanings gives each idle keeper one delivery of those that are short of copies, as they are stored. Like remnants,
-// they get only room to spare.
+// offerGleanings gives each idle keeper one delivery of those that are short of copies, as they are stored.
 func (m *Recopier) offerGleanings(copies *Placement, mending Mending) {
 	r := m.replicator
 	for c, want := range copies.offers(m.gleaned, r.keepersFor(m.gleaned, false)) {
@@ -34,7 +33,7 @@ func (m *Recopier) offerGleanings(copies *Placement, mending Mending) {
 			continue
 		}
 		lacked := want.Minus(r.clients.Kept(h, want)).Minus(c.Released)
-		items := r.storedRuns(lacked, min(gleaningsAtOnce, MostDuties-len(h.Duty)), min(spareRoom(h, mending), RecopyBytes))
+		items := r.storedRuns(lacked, min(gleaningsAtOnce, MostDuties-len(h.Duty)), min(roomForScraps(h, mending), RecopyBytes))
 		if len(items) == 0 {
 			continue
 		}

@@ -33,8 +33,7 @@ func (r *Replicator) lessRemnants(set event.Spans) event.Spans {
 	return set
 }
 
-// offerRemnants gives each idle keeper one delivery of the scattered pages that are short of copies. They get only room
-// to spare, since they may never be released.
+// offerRemnants gives each idle keeper one delivery of the scattered pages that are short of copies.
 func (m *Recopier) offerRemnants(mending Mending) {
 	r := m.replicator
 	if len(m.lone) == 0 {
@@ -55,7 +54,7 @@ func (m *Recopier) offerRemnants(mending Mending) {
 		}
 		k.remnants = slices.DeleteFunc(k.remnants, has[c.Client].Overlaps)
 		if len(k.remnants) == 0 && r.lanes.Idle(c, delivery.Bulk) && c.Client.Member.Role.Reads() { // slices are not encrypted
-			room[c] = spareRoom(c.Client, mending)
+			room[c] = roomForScraps(c.Client, mending)
 		}
 	}
 	sent := map[*clients.Session]int64{}
@@ -84,13 +83,14 @@ func (m *Recopier) offerRemnants(mending Mending) {
 	}
 }
 
-// spareRoom is what a phone has for copies that may never be released.
-func spareRoom(h *clients.Client, mending Mending) int64 {
-	part := int64(retirementReserve)
-	if mending.Expecting { // the rest of those pages may be on its way
-		part = ReserveShare
+// roomForScraps is what a phone has for copies of what is left of a page. Those were saved records, so like any others they may
+// take the room that a full site keeps for repairs. While the rest of their pages may be on its way, they get only room to spare.
+func roomForScraps(h *clients.Client, mending Mending) int64 {
+	room := h.Space.Free - h.Space.Owed
+	if mending.Expecting {
+		room -= max(h.Space.Room, h.Space.Free) / ReserveShare
 	}
-	return h.Space.Free - h.Space.Owed - max(h.Space.Room, h.Space.Free)/part
+	return room
 }
 
 // checkable reports whether a phone could check some runs, as it cannot if the opening of their term is lost.
