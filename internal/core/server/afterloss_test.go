@@ -3,11 +3,13 @@ package server_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/checkpoint"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 )
@@ -136,4 +138,40 @@ func TestThePatientsOfLostPagesKeepTheirRecordsInTheListAfterTheRevocation(t *te
 		}
 		s.restart()
 	}
+}
+
+func TestALaterServerSaysWhoseRecordsARevokedOneLost(t *testing.T) {
+	for _, lost := range []int{1, 4} {
+		s := newBurntSite(t, 5*shortPage)
+		want := s.lose(func(page int) bool { return page == lost })
+		s.resume(3)
+		s.writeOffTheRest()
+		check(t, s.server.RevokeServer(s.root, s.firstServer()))
+		for range 2 {
+			must(s.server.Submit(fmt.Sprint(s.now.Mono), pressure(70)))
+			s.resume(3)
+			s.replace()
+			s.resume(3)
+			missing, got := must(s.server.Snapshot().Missing()), map[event.Entity]int{}
+			for _, chart := range missing.Entities {
+				got[chart.Entity] = chart.Missing
+			}
+			if !maps.Equal(got, want) || missing.Uncounted != 0 || missing.Unproved != shortPage {
+				t.Fatalf("without page %d the list has %v, %d uncounted and %d unproved; want %v", lost, got, missing.Uncounted, missing.Unproved, want)
+			}
+			if spared := must(s.server.Chart(event.Entity{Type: "patient", Key: "P-0"})()); !spared.MayLack {
+				t.Fatal("a revoked server's counts have cleared a chart")
+			}
+		}
+	}
+}
+
+func TestTheRestOfACheckpointIsCheckedAfterAWriteOff(t *testing.T) {
+	s := newBurntSite(t, 5*shortPage)
+	s.lose(func(page int) bool { return page == 1 })
+	s.resume(3)
+	s.writeOffTheRest()
+	s.resume(3)
+	except := strings.Join(s.server.Status().Except, "; ")
+	knownbug.Expect(t, "N4254", !strings.Contains(except, "cannot be checked"), "with four pages of five, it says: %s", except)
 }

@@ -21,12 +21,13 @@ func (s *Server) glean() {
 	s.listRelics(s.roster.ServerRevoked) // another server may have revoked them, or an earlier release
 }
 
-// listRelics has the snapshots that some servers signed, and that this one has taken, outlast their revocation.
+// listRelics has the snapshots and counts that some servers signed, and that this one has taken, outlast their revocation.
 func (s *Server) listRelics(servers func(trust.Key) bool) {
-	relics := s.directory.trove.Unlisted(func(term event.Term) bool {
+	signers := func(term event.Term) bool {
 		key, opened := s.roster.ServerOf(term)
 		return opened && servers(key)
-	})
+	}
+	relics := append(s.directory.trove.Unlisted(signers), s.directory.counter.Unlisted(signers)...)
 	if len(relics) > 0 && !s.Revoked() {
 		_ = s.announce(roster.Change{Relics: relics}) // it fails only if no term is open, and is tried again
 		s.directory.consultant.LookAgain()

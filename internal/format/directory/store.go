@@ -166,9 +166,15 @@ func (s *Store) RoomForCounts(room int64) int64 {
 }
 
 // DropRevoked drops what revoked servers signed, so that it is replaced, and reports whether there was any.
-// A snapshot may have the only copies of lost entries, so that stays until a server sends another.
+// A snapshot may have the only copies of lost entries, so that stays until a server sends another. So do the counts
+// that the roster lists as relics, since only they say whose those entries were.
 func (s *Store) DropRevoked(signers Signers) bool {
-	return s.remove(func(it item) bool { return revoked(signers, it.Signer) && !it.Kind.IsSection() })
+	return s.remove(func(it item) bool {
+		if !revoked(signers, it.Signer) || it.Kind.IsSection() {
+			return false
+		}
+		return it.Kind != OfCounts || len(signers.RelicSections(it.Signer, event.Spans{it.Span})) == 0
+	})
 }
 
 // Read gives the parts that cover any of what is wanted. Those that prove damaged are dropped.

@@ -89,7 +89,7 @@ type Change struct {
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 	// Trace lists void entries of which a retiring phone had only the index.
 	Trace *Trace `cbor:"74,keyasint,omitempty"`
-	// Relics are snapshots that outlast the revocation of the server that signed them.
+	// Relics are snapshots and counts that outlast the revocation of the server that signed them.
 	Relics []Relic `cbor:"75,keyasint,omitempty"`
 	// Role says what a phone may do from now on.
 	Role *RoleChange `cbor:"240,keyasint,omitempty"`

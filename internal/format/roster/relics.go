@@ -6,8 +6,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A Relic is some sections of a snapshot that may have the only copies of lost entries. A server took them before their
-// signer was revoked. So phones keep them after that, and a later server can tell them from what a thief has signed since.
+// A Relic is some sections of a snapshot that may have the only copies of lost entries, or counts that say whose those were.
+// A server took them before their signer was revoked. So phones keep them after that, and a later server can tell them from
+// what a thief has signed since.
 type Relic struct {
 	_        struct{} `cbor:",toarray"`
 	Signer   event.Term

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/export"
 	"lifeboat/internal/service/rescue"
@@ -156,4 +157,14 @@ func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 
 	s.importLines(rescuedAsOf(damagedBy, all)...)
 	s.expectFormerGaps("after a later rescue", false)
+}
+
+func TestAnArchiveCanBeImported(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, server.Config{})
+	s.importLines(marked(notesOfATerm(2)...)...)
+	s.await(v1+"status", fields{"events": "2"})
+	archive := s.expect(request{path: v1 + "export?format=archive&partial"}, http.StatusOK, nil).Body
+	survey, err := rescue.SurveyOf(archive)
+	knownbug.Expect(t, "N4253", err == nil && survey.Events == 2, "its survey gives %v", err)
 }

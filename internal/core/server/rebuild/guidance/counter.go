@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/format/directory"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -30,6 +31,7 @@ type Counter struct {
 type counted struct {
 	part      directory.Part
 	span      event.Span
+	digest    event.Hash
 	shortfall *directory.Shortfall
 }
 
@@ -65,6 +67,20 @@ func (k *Counter) drop(test func(*counted) bool) {
 
 func (k *Counter) proved(c *counted) bool { return !c.part.Revoked(k.history.Roster) }
 
+func (k *Counter) isRelic(c *counted) bool {
+	return slices.Contains(k.history.Roster.RelicSections(c.part.Name.Signer, c.part.Name.Span), c.digest)
+}
+
+// Unlisted is the parts that the roster should list as relics, of those whose signers pass a test.
+func (k *Counter) Unlisted(signers func(event.Term) bool) (relics []roster.Relic) {
+	for _, c := range k.counted {
+		if name := c.part.Name; signers(name.Signer) && !k.isRelic(c) {
+			relics = append(relics, roster.Relic{Signer: name.Signer, Span: name.Span, Sections: []event.Hash{c.digest}})
+		}
+	}
+	return relics
+}
+
 // ofUse is false of a part that reaches outside the extent, as into void positions: nobody should look for those entries.
 func (k *Counter) ofUse(c *counted, unnamed event.Spans) bool {
 	return unnamed.Overlaps(c.span) && k.history.Extent.Covers(c.span)
@@ -74,7 +90,7 @@ func (k *Counter) ofUse(c *counted, unnamed event.Spans) bool {
 func (k *Counter) Seek(among []*clients.Client) (best *clients.Client, wanted event.Spans) {
 	uncounted := k.prune()
 	for _, c := range k.counted {
-		if k.proved(c) {
+		if k.proved(c) || k.isRelic(c) {
 			uncounted = uncounted.Minus(event.Spans{c.span})
 		}
 	}
@@ -95,11 +111,11 @@ func (k *Counter) Seek(among []*clients.Client) (best *clients.Client, wanted ev
 	return best, wanted
 }
 
-// Take keeps the genuine counts of an answer. They prove that their positions exist.
+// Take keeps the counts of an answer that are genuine, or relics. They prove that their positions exist.
 func (k *Counter) Take(from *clients.Client, parts []directory.Part) {
 	k.offers.notes.Of(from).gaveCounts = true
 	for _, p := range parts {
-		if p.Name.Kind != directory.OfCounts || !p.Genuine(k.history.Roster) || !k.add(p) {
+		if p.Name.Kind != directory.OfCounts || !p.WorthKeeping(k.history.Roster) || !k.add(p) {
 			continue
 		}
 		k.relics.keep(p)
@@ -118,7 +134,7 @@ func (k *Counter) add(p directory.Part) bool {
 		return false
 	}
 	k.drop(overlaps)
-	k.counted = append(k.counted, &counted{part: p, span: span})
+	k.counted = append(k.counted, &counted{part: p, span: span, digest: p.Digest()})
 	return true
 }
 

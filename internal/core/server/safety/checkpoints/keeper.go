@@ -29,7 +29,7 @@
 //   - A checkpoint that covers written-off or void entries cannot be checked, and is listed under `except`. The next leaves
 //     them out, with any page that they break into over four stretches.
 //   - Once the dead server is revoked, its replacement keeps the verdict and the list, marked `revoked` and `unproved`. They
-//     clear no chart, and no later server has them.
+//     clear no chart. A later server has the list, and is judged by that replacement's checkpoint.
 //   - A stolen server can sign checkpoints until it is revoked, but cannot make a forgery fit an earlier one. An archive's
 //     checker knows of no revocation.
 package checkpoints
