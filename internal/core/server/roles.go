@@ -5,6 +5,7 @@ import (
 
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/format/run"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/unlock"
 )
@@ -25,7 +26,17 @@ func (s *Server) ChangeRole(name string, role roster.Role) error {
 	if m.Role.Writes() && !role.Writes() {
 		change.Written = s.writtenBy(m.Phone)
 	}
+	if !m.Role.Writes() && role.Writes() {
+		change.Forbidden = s.forbiddenOf(m)
+	}
 	return s.announce(change)
+}
+
+// forbiddenOf is the writes that a phone is known to have made against its role. The roster lists only some of those by itself.
+func (s *Server) forbiddenOf(m roster.Member) stretch.Ranges {
+	const mostRanges = 1024
+	ids := s.rebuild.review.HeldOf(m.Phone).Union(s.writes.holders.CarriedOf(m.Phone)).Minus(m.WrittenAsCarer)
+	return ids[:min(len(ids), mostRanges)]
 }
 
 // ChangeCarers adds carers to the roster, or removes them.
@@ -78,7 +89,7 @@ func maySend(role roster.Role, m wire.Message) (allowed, listed bool) {
 	case *wire.Ping, *wire.Table, *wire.Called, *wire.Goodbye, *wire.Report, *wire.Remnants, *wire.LostWrite, *wire.Carrying, *wire.CopiedLocked, *wire.Timed,
 		*wire.Listening, *wire.Voids, *wire.Waiting, *wire.Ack, *wire.Chunk, *wire.Got, *wire.Echo,
 		*wire.Begun, *wire.Sample, *wire.KitWord, *wire.NoRoom, *wire.Erased, *wire.LogHeld, *wire.LogSegments,
-		*wire.Accesses, *wire.RivalKeys, *wire.Roster, *wire.Found, *wire.ProveCarried, *wire.Witness, *wire.PileHeld:
+		*wire.Accesses, *wire.RivalKeys, *wire.Roster, *wire.Found, *wire.ProveCarried, *wire.Witness, *wire.PileHeld, *wire.HeldForReview:
 		return true, true // these show no record, and every phone keeps copies
 	}
 	return false, false

@@ -42,6 +42,7 @@ type Pool struct {
 	checkpoints []checkpoint.Issue
 	sections    []directory.Part                // of snapshots
 	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
+	made        map[event.PhoneID]int64         // by line: when it was read
 	report      Report
 }
 
@@ -84,11 +85,10 @@ func (r Report) HasGaps() bool {
 // Add takes in one phone, checking the roster's signatures and every seal.
 func (p *Pool) Add(b bundle.Bundle) error {
 	if p.roster == nil {
-		st := memstore.New()
 		p.site = b.Site
-		p.roster = roster.Load(st, b.Site)
-		p.runStore = runstore.Open(st)
+		p.roster = roster.Load(memstore.New(), b.Site)
 		p.read = map[event.PhoneID]trust.Lineage{}
+		p.made = map[event.PhoneID]int64{}
 		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
@@ -128,6 +128,7 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	p.addSections(b.Directory)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = b.Kit
+	p.made[b.Self.Line] = max(p.made[b.Self.Line], b.Made)
 	return nil
 }
 
@@ -144,11 +145,14 @@ func (p *Pool) noteUnread(b bundle.Bundle) {
 	p.unopened = p.unopened.Union(event.SpansOf(slices.DeleteFunc(b.Unread.Positions, func(s event.Span) bool { return !s.Valid() })...))
 }
 
-// applyRoster acts on the revocations, now that every phone has told of those it knows.
-func (p *Pool) applyRoster() {
+// sortRuns acts afresh on the revocations, now that every phone has told of those it knows.
+func (p *Pool) sortRuns() {
+	p.runStore, p.excluded, p.dockets = runstore.Open(memstore.New()), nil, nil
 	for _, mark := range slices.Sorted(maps.Keys(p.runs)) {
 		r := p.runs[mark]
-		delete(p.runs, mark)
+		if len(p.roster.Vouchings()) == 0 { // nothing can then prove a forgery, so its memory is not needed again
+			delete(p.runs, mark)
+		}
 		if run.IsDocket(r.Seal.Span()) {
 			p.dockets = append(p.dockets, r)
 		} else if p.roster.Excludes(r.Seal.Signer(), r.Seal.Span(), r.Seal.ID()) {
@@ -157,6 +161,10 @@ func (p *Pool) applyRoster() {
 			p.report.Damage = append(p.report.Damage, runstore.Item{Span: r.Seal.Span()}.Fault(err))
 		}
 	}
+}
+
+// noteAbsent names the phones that were not given, and those that missed a change of kit.
+func (p *Pool) noteAbsent() {
 	for _, m := range p.roster.Members() {
 		switch itsKit, read := p.read[m.Line]; {
 		case !read && !m.Revoked && !m.WrittenOff:
@@ -165,4 +173,20 @@ func (p *Pool) applyRoster() {
 			p.report.Lagging = append(p.report.Lagging, m.Name)
 		}
 	}
+}
+
+// asOf is a time by which all but two of the site's phones were yet to be read, so that one of these has whatever was safe
+// then. It is zero if there is none.
+func (p *Pool) asOf() int64 {
+	var times []int64
+	for _, m := range p.roster.Members() {
+		if !m.Revoked && !m.WrittenOff {
+			times = append(times, p.made[m.Line])
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[min(event.SafeCopies, len(times))-1]
 }
