@@ -90,6 +90,9 @@ func (v *View) CatchingUp(topic post.Topic) bool {
 	return untaken || !v.hub && !v.coverage(topic).done
 }
 
+// Awaits is CatchingUp, for a topic that the app may not have subscribed to.
+func (v *View) Awaits(topic post.Topic) bool { return v.screens.topics[topic] && v.CatchingUp(topic) }
+
 func (v *View) coverage(topic post.Topic) coverage {
 	if v.uplink == nil || v.uplink.watch.topics[topic] == nil || !v.screens.topics[topic] {
 		return coverage{}
