@@ -13,3 +13,5 @@
 **Cost.** After a spare has taken over from a server that never comes back, the log has an open cut until that server is revoked.
 
 **Tests.** `TestTheAccessLogHasAConnectedPhonesEntriesOrSaysThatItLacksThem`, `TestTheAccessLogMayLackALeadersEntriesUntilItIsKnownToHaveStopped` and `TestALogThatIsSavedInPartsSkipsNoEntry`.
+
+**A changed check.** The mark of a revocation is the first entry that the simulator's servers log. Its list of what may be sent to a revoked phone lacked `AskLog`, which the server has always sent there, as it asks for runs and shares. That message has only numbers, and is now on the list.

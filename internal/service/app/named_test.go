@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic/drugs"
+	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/service/english"
@@ -161,6 +162,27 @@ func TestAWorklistFetchesTheSummaryThatACorrectionHasPutInDoubt(t *testing.T) {
 			if o := ask[Overview](w.bea, "overview", "10"); o.Uncounted > 0 {
 				t.Errorf("after correction %d, %d charts are unread", round, o.Uncounted)
 			}
+		}
+	})
+}
+
+func TestALateAppAsksBeforeBloodIsGivenIfItsHubHasDroppedRecordsOfBlood(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.stockAUnit()
+		w.bea.Close()
+		w.stop()
+		w.amal.use(10*time.Second, onScreen)
+		w.amal.writeUnit(usedUnit, "blood_discard", `{"reason":"recalled"}`)
+		w.amal.use(2*time.Second, onScreen)
+		for n := range topics.Blood.Limit() + 1 {
+			w.amal.writeUnit(fmt.Sprint("OTHER-", n), "blood_discard", `{}`)
+		}
+		w.amal.use(time.Minute, onScreen)
+		w.amal.Close()
+		w.reopen(&w.bea)
+		w.bea.use(time.Minute, onScreen)
+		if got := w.bea.warningsOfTransfusion(); got == "" {
+			t.Error("a recalled bag passes with no question")
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/topics"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -24,8 +26,24 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 	case c.missedSaved(engine) != "" || slices.ContainsFunc(who.Chains, c.lacksNamed):
 		c.waiting = true // it is being fetched
 		return c.lacksLastSaved(engine)
+	case slices.ContainsFunc(about.Charts, c.lacksPostsOn):
+		return notAllPosts
 	}
 	return ""
+}
+
+// lacksPostsOn reports whether the hub has yet to give, or no longer has, some posts that could have an allergy or the fate of
+// a unit. Doses have their own doubt.
+func (c *check) lacksPostsOn(chart event.Entity) (lacks bool) {
+	c.view(func(v *live.View) {
+		for _, topic := range topics.Care(chart) {
+			if topic != topics.Doses(chart) {
+				c.waiting = c.waiting || v.CatchingUp(topic)
+				lacks = lacks || v.CatchingUp(topic) || !v.Covers(topic)
+			}
+		}
+	})
+	return lacks
 }
 
 // restsOnOmittedDoses reports whether the site limits a day's total of a draft's drug, and the chart is only a summary.
