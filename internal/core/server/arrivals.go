@@ -62,7 +62,8 @@ type ReceivedWrites struct {
 	Refused   int `json:"refused"`    // they are malformed, or another phone's
 }
 
-// ReceiveWrites stamps some of a phone's outbox under its own author, and adds to the tally.
+// ReceiveWrites stamps some of a phone's outbox under its own author, and adds to the tally. It returns review.ErrFull only
+// once it has judged them all, so that each write which is turned away marks its chart, and the others are stamped.
 func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *ReceivedWrites) error {
 	if s.terms.Open() == 0 {
 		return ErrNotStamping
@@ -71,9 +72,12 @@ func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *Recei
 	if err != nil {
 		return err
 	}
+	var turnedAway error
 	for _, e := range writes {
 		from := review.Source{Phone: author.Phone, Malformed: e.Check() != nil || e.ID.Phone != author.Phone, Refuted: s.refuted(e.ID), Thorough: true}
 		switch admitted, err := s.rebuild.review.Admit(&e, from); {
+		case errors.Is(err, review.ErrFull):
+			turnedAway = err
 		case err != nil:
 			return err
 		case admitted.Verdict == arrival.Refuse:
@@ -89,5 +93,5 @@ func (s *Server) ReceiveWrites(key trust.Key, writes []event.Event, tally *Recei
 			tally.New++
 		}
 	}
-	return nil
+	return turnedAway
 }

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"lifeboat/internal/core/server/operator/admission"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/core/server/safety/replication"
 	"lifeboat/internal/core/server/stamping/sequencer"
 	"lifeboat/internal/format/restricted"
@@ -38,10 +40,11 @@ func (s *Server) takeBatches(c *session) {
 		case b.Err != nil:
 			s.drop(c)
 			return
-		case c.Client.Member.Revoked:
-			_ = s.screenBatch(b) // it keeps its writes, and is asked for them again
-		case c.NoRoom: // with no term open it fails, and the phone is asked again in the next
-			_ = s.ReceiveWrites(c.Client.Member.Key, b.Events, &ReceivedWrites{})
+		case c.Client.Member.Revoked || c.NoRoom:
+			if s.takeUnreceipted(b) != nil { // it would take the next request as proof that all of this batch was taken
+				s.drop(c)
+				return
+			}
 		case !s.stampBatch(b):
 			return
 		}
@@ -54,6 +57,19 @@ func (s *Server) takeBatches(c *session) {
 		}
 		s.skipCarried(c)
 	}
+}
+
+// takeUnreceipted takes a batch from a phone that is in no term. It fails if the phone must send the batch again.
+func (s *Server) takeUnreceipted(b *sequencer.Batch) error {
+	sender := &b.From.Client.Member
+	if sender.Revoked {
+		return s.screenBatch(b)
+	}
+	err := s.ReceiveWrites(sender.Key, b.Events, &ReceivedWrites{})
+	if errors.Is(err, ErrNotStamping) || errors.Is(err, review.ErrFull) { // each ends with a new term, in which the phone starts again
+		return nil
+	}
+	return err
 }
 
 // noteHandedOver follows the last of the writes that a phone declared some time ago.
