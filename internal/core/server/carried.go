@@ -44,7 +44,7 @@ func (s *Server) tendHolders() {
 	// nothing at a mission's close that the archive lacks.
 	reviewKeepsLeavers := func() bool {
 		if s.roster.Closed() {
-			return len(s.rebuild.review.Waiting()) > 0
+			return s.rebuild.review.CountWaiting() > 0
 		}
 		pending, _ := s.Unsettled()
 		return len(pending) > 0

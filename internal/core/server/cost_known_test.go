@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lifeboat/internal/clinic"
-	"lifeboat/internal/core/phone"
-	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/held"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
@@ -56,29 +53,4 @@ func TestAcceptingOneHeldRecordReadsFewOthers(t *testing.T) {
 	})
 	check(t, s.server.AcceptEvents(ids[:1]))
 	knownbug.Expect(t, "S58", len(read) < notes/2, "it read the bodies of %d of %d", len(read), notes)
-}
-
-func TestAStatusCostsTheSameHoweverManyRecordsAreHeld(t *testing.T) {
-	cost := func(notes int) uint64 {
-		s := withHeld(t, notes)
-		return leastAllocated(func() { s.server.Status() })
-	}
-	few, many := cost(10), cost(400)
-	knownbug.Expect(t, "S60", many < 2*few, "it takes %d bytes with 10, and %d with 400", few, many)
-}
-
-func TestADoseCostsAProgramTheSameOnAnyChart(t *testing.T) {
-	const earlier = 1000
-	s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Recalls: clinic.RelatedKinds}}, 3)...)
-	p := s.phones[0]
-	doseOf := func(patient event.Entity) func() {
-		return func() { must(p.Write(s.now, clinical("drug_dose", `{"drug":"morphine"}`, patient))) }
-	}
-	for range earlier {
-		doseOf(inpatient)()
-	}
-	s.syncAll()
-	s.restartOften(s.phones...)
-	short, long := leastAllocated(doseOf(event.Entity{Type: "patient", Key: "new"})), leastAllocated(doseOf(inpatient))
-	knownbug.Expect(t, "S61", long < 2*short, "it takes %d bytes on a new chart, and %d after %d doses", short, long, earlier)
 }

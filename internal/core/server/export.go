@@ -12,7 +12,7 @@ func (s *Server) ExportSnapshot() *Snapshot {
 	snapshot.Omitted = s.history.Omitted(keptOut)
 	snapshot.Omitted.Unnamed = s.cfg.Stopped && len(s.Damage()) > 0
 	snapshot.Omitted.Listed = snapshot.Known().Minus(snapshot.Lacks(snapshot.Known())).Minus(snapshot.Omitted.Unused)
-	if len(s.rebuild.review.Waiting()) > 0 {
+	if s.rebuild.review.CountWaiting() > 0 {
 		snapshot.AddException("whatever awaits review, which is in no export until it is accepted")
 	}
 	return snapshot

@@ -20,7 +20,7 @@ func (s *Server) Exposure() Exposure {
 		SmallestShift: s.upkeep.accounts.SmallestShift(),
 		PhonesFull:    s.upkeep.accounts.PhonesFull(),
 		NoCustody:     s.cfg.NoCustody,
-		Unwrapped:     len(slices.DeleteFunc(s.rebuild.review.Unwrapped(), s.roster.Rejected)),
+		Unwrapped:     s.rebuild.review.CountUnwrapped(),
 	}
 	facts.Pages, facts.Loose = s.upkeep.accounts.Catalogue()
 	facts.Large = s.upkeep.large.Use(facts.Pages)

@@ -39,7 +39,7 @@ type Chart struct {
 	Standing string
 	MayLack  bool
 	Through  event.Position // the last that the server knew of
-	Cleared  event.Spans    // the written-off positions that can hide no entry of this chart
+	Cleared  event.Spans    // positions that can hide no entry of this chart, among them all such that are written off
 	Sought   event.Spans    // as a report.Snapshot gives it
 	Unsent   bool           // it may lack a write that never reached a server, whatever its standing
 	// Early says that it has all that care needs, though its standing is that of a rebuild. Old routine entries may be absent.

@@ -1,6 +1,9 @@
 package event
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // MaxSeq is the highest sequence number in a term.
 const MaxSeq = 1<<31 - 1
@@ -89,6 +92,17 @@ func (a Spans) Overlaps(s Span) bool {
 // Within is the part of the set that lies in s.
 func (a Spans) Within(s Span) Spans { return a.from(s.First()).appendFrom(nil, s) }
 
+// CountWithin is the length of Within.
+func (a Spans) CountWithin(s Span) (n int) {
+	for _, t := range a.from(s.First()) {
+		if s.Last().Before(t.First()) {
+			break
+		}
+		n += int(min(s.To, t.To)-max(s.From, t.From)) + 1
+	}
+	return n
+}
+
 // appendFrom appends the part of the set that lies in s. None of the set's spans may end before s starts.
 func (a Spans) appendFrom(out Spans, s Span) Spans {
 	for _, t := range a {
@@ -137,18 +151,27 @@ func (a Spans) Union(b Spans) Spans {
 	return out
 }
 
-// Minus is the positions of a that are not in b.
+// Minus is the positions of a that are not in b. It skips whatever one span of the other set covers, so a long set costs
+// little if the result is short.
 func (a Spans) Minus(b Spans) Spans {
 	var out Spans
-	for _, s := range a {
-		for _, t := range b.from(s.First()) {
-			if s.Last().Before(t.First()) {
-				break
-			}
+	for len(a) > 0 {
+		s := a[0]
+		a = a[1:]
+		if len(b) > 0 && b[0].Last().Before(s.First()) {
+			b = b.from(s.First())
+		}
+		for ; len(b) > 0 && !s.Last().Before(b[0].First()); b = b[1:] {
+			t := b[0]
 			if t.From > s.From {
 				out = append(out, Span{Term: s.Term, From: s.From, To: t.From - 1})
 			}
-			s.From = t.To + 1
+			if s.From = t.To + 1; t.To >= s.To { // t may go on into a's later spans
+				if len(a) > 0 && t.Covers(a[0]) {
+					a = a.from(t.Last())
+				}
+				break
+			}
 		}
 		if s.From <= s.To {
 			out = append(out, s)
@@ -166,8 +189,11 @@ func (a Spans) OfTerm(t Term) Spans { return a.Within(Span{Term: t, From: 1, To:
 // FromStart widens the set to every position of its terms, up to the highest that it holds in each.
 func (a Spans) FromStart() Spans {
 	var out Spans
-	for _, s := range a {
-		out = out.Extend(Span{Term: s.Term, From: 1, To: s.To})
+	for len(a) > 0 {
+		later := a.from(Position{Term: a[0].Term, Seq: math.MaxUint32})
+		n := max(len(a)-len(later), 1)
+		out = out.Extend(Span{Term: a[0].Term, From: 1, To: a[n-1].To})
+		a = a[n:]
 	}
 	return out
 }

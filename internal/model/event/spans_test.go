@@ -62,7 +62,7 @@ func TestSpanQueriesMatchBitMasks(t *testing.T) {
 		}
 		s := single[0]
 		for x, a := range sets {
-			if a.Covers(s) != (x&y == y) || a.Overlaps(s) != (x&y != 0) || !slices.Equal(a.Within(s), sets[x&y]) {
+			if a.Covers(s) != (x&y == y) || a.Overlaps(s) != (x&y != 0) || !slices.Equal(a.Within(s), sets[x&y]) || a.CountWithin(s) != sets[x&y].Len() {
 				t.Fatalf("%v with %v: covers %v, overlaps %v, within %v", a, s, a.Covers(s), a.Overlaps(s), a.Within(s))
 			}
 		}

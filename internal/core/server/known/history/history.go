@@ -71,6 +71,9 @@ type History struct {
 
 	holesSoFar KnownUnsent // see KnownUnsentSoFar
 	holesDueAt time.Duration
+
+	writtenOffMissing Memo[int]
+	writtenOffSum     Memo[event.Hash]
 }
 
 // Open starts a ledger on the stored runs that no revocation excludes, and takes the extent from them.
@@ -91,9 +94,9 @@ func (h *History) NoteRoster() {
 	h.ExtendOnClaim(h.Roster.OnceArchived().Union(h.Roster.Admitted()).Union(h.recorded()))
 }
 
-// recorded is the positions that a sound server has found missing, or has vouched for.
+// recorded is the positions that a sound server has found missing, or has vouched for, and all before them in their terms.
 func (h *History) recorded() event.Spans {
-	return h.Roster.WrittenOff().Union(h.Roster.Reached()).Union(h.Roster.Vouched())
+	return h.Roster.WrittenOff().FromStart().Union(h.Roster.Reached().FromStart()).Union(h.Roster.Vouched().FromStart())
 }
 
 // LostEnds is the terms whose last known entries are not held, as far as they came, unless the roster says so already.
@@ -197,8 +200,10 @@ func (h *History) ApplyRevocations() (changed bool) {
 // Missing counts the positions that exist and are not held, and how many of them are written off.
 func (h *History) Missing() (all, writtenOff int) {
 	stamped := h.Stamped()
-	off := h.Roster.WrittenOff().Intersect(stamped)
-	return stamped.Len() - h.Ledger.CountHeld(stamped), off.Len() - h.Ledger.CountHeld(off)
+	return stamped.Len() - h.Ledger.CountHeld(stamped), h.writtenOffMissing.Get(h, func() int {
+		off := h.Roster.WrittenOff().Intersect(stamped)
+		return off.Len() - h.Ledger.CountHeld(off)
+	})
 }
 
 // HeldEarlier is how many entries are held of other terms than the open one.
@@ -207,9 +212,7 @@ func (h *History) HeldEarlier() int {
 }
 
 // HasEvent reports whether an event is held, body and all.
-func (h *History) HasEvent(id event.ID) bool {
-	return slices.ContainsFunc(h.Ledger.Stamps(id), h.Ledger.Holds)
-}
+func (h *History) HasEvent(id event.ID) bool { return h.Ledger.HasEvent(id) }
 
 // Opened reports whether the roster has a term's opening, or continues it. Without that, no phone can check the term's entries.
 func (h *History) Opened(term event.Term) bool {

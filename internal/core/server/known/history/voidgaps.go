@@ -29,7 +29,7 @@ func (h *History) voidGaps() event.Spans {
 	if len(h.Void) == 0 {
 		return nil
 	}
-	gaps := h.recorded().FromStart().Intersect(h.Void)
+	gaps := h.recorded().Intersect(h.Void)
 	if h.Only != nil {
 		gaps = gaps.Intersect(h.Only)
 	}

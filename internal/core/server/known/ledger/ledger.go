@@ -77,6 +77,8 @@ type Ledger struct {
 	now            time.Duration
 	fitContentsAt  time.Duration
 	version        uint64
+	pagesVersion   uint64
+	watch          *Watch
 	faults         []Fault
 
 	undigested   map[event.Position]time.Duration // when each volume last changed, if it has since its digest
@@ -181,6 +183,7 @@ func (l *Ledger) install(d *draft) {
 
 func (l *Ledger) put(s *decodedPage) {
 	l.version++
+	l.pagesVersion++
 	l.album.note(s)
 	l.backlog.note(s)
 	l.decodedPages[s.page] = s
@@ -267,7 +270,7 @@ func (l *Ledger) CountHeld(set event.Spans) (n int) {
 		case piece == s.page || piece.Covers(s.held.Hull()):
 			n += s.heldCount
 		default:
-			n += s.held.Within(piece).Len()
+			n += s.held.CountWithin(piece)
 		}
 	}
 	return n
@@ -278,6 +281,9 @@ func (l *Ledger) Holds(at event.Position) bool { return l.HeldIn(at.Page()).Has(
 
 // Stamps is every position of an event, the earliest first.
 func (l *Ledger) Stamps(id event.ID) []event.Position { return l.stamps.Stamps(id) }
+
+// HasEvent reports whether an event is held, body and all.
+func (l *Ledger) HasEvent(id event.ID) bool { return slices.ContainsFunc(l.Stamps(id), l.Holds) }
 
 // LastOfOtherBoots is the order's.
 func (l *Ledger) LastOfOtherBoots(skip order.Skip) event.Position {

@@ -141,6 +141,7 @@ func (l *Ledger) Supply(r *run.Run) bool {
 	s.heldCount++
 	l.album.note(s)
 	l.version++
+	l.pagesVersion++
 	return true
 }
 

@@ -60,6 +60,7 @@ func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, madeSince i
 	t.last.Seq++
 	page := t.last.Page()
 	l.version++
+	l.watch.note(e.ID)
 	entry := event.Entry{Event: e, Position: t.last, Stamped: seconds, Essential: essential && !e.Detached(), Counts: make([]uint32, len(e.Entities))}
 	for _, tag := range [...]event.Tag{event.TagOvertaken, event.TagWrittenAfter, event.TagLostAfter, event.TagLostThrough} {
 		if entry.Fields.Get(tag) != "" { // a revoked server's

@@ -43,6 +43,8 @@ type Desk struct {
 	// Both are in Unix milliseconds.
 	recordedAt  map[event.Position]int64 // the write-offs that this run of the server has made, by their records
 	newestWrite map[event.PhoneID]int64  // of each written-off line that may be back at work
+
+	acceptedAt history.Memo[map[event.Position]event.Spans] // see acceptedAreSafe
 }
 
 // NewDesk makes a server's desk.

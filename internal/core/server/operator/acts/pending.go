@@ -22,9 +22,10 @@ func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans, enteri
 		records[i] = act.Record.Span()
 	}
 	safe := witnesses.Staying().Safe(witnesses.Safe(event.SpansOf(records...)))
+	stampsOf := d.acceptedAt.Get(d.history, func() map[event.Position]event.Spans { return map[event.Position]event.Spans{} })
 	pending := []string{}
 	for _, act := range acts {
-		if safe.Has(act.Record) && d.acceptedAreSafe(act.Change.Review, unsafe, entering) {
+		if safe.Has(act.Record) && d.acceptedAreSafe(act, stampsOf, unsafe, entering) {
 			continue
 		}
 		// A standby has a record for its introduction and one for each try, and a name's revocation has one for each of its
@@ -37,14 +38,29 @@ func (d *Desk) Pending(witnesses admission.Witnesses, unsafe event.Spans, enteri
 }
 
 // acceptedAreSafe reports whether the events that this server accepted can be read, and have left the list of those awaiting copies.
-func (d *Desk) acceptedAreSafe(review *roster.Review, unsafe event.Spans, entering func(event.ID) bool) bool {
+// Once all of an act's events can be read, it keeps their positions in stampsOf.
+func (d *Desk) acceptedAreSafe(act roster.Act, stampsOf map[event.Position]event.Spans, unsafe event.Spans, entering func(event.ID) bool) bool {
+	review := act.Change.Review
 	if review == nil {
 		return true
 	}
-	canBeSafe := d.clients.ExpectedLines() >= event.SafeCopies
-	return !slices.ContainsFunc(review.Events, func(id event.ID) bool {
-		return entering(id) || canBeSafe && slices.ContainsFunc(d.history.Ledger.Stamps(id), unsafe.Has)
-	})
+	stamps, known := stampsOf[act.Record]
+	if !known {
+		if slices.ContainsFunc(review.Events, entering) {
+			return false
+		}
+		var each []event.Span
+		for _, id := range review.Events {
+			for _, at := range d.history.Ledger.Stamps(id) {
+				each = append(each, at.Span())
+			}
+		}
+		stamps = slices.Clone(event.SpansOf(each...))
+		if !slices.ContainsFunc(review.Events, func(id event.ID) bool { return !d.history.HasEvent(id) }) {
+			stampsOf[act.Record] = stamps
+		}
+	}
+	return d.clients.ExpectedLines() < event.SafeCopies || len(stamps.Intersect(unsafe)) == 0
 }
 
 // Describe puts an operator's act in words.

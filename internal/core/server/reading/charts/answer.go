@@ -51,7 +51,7 @@ func (s Source) answer(ask wire.AskChart, view *CareView) func() (*wire.Chart, e
 	if extent := s.History.Extent; len(extent) > 0 {
 		out.Through = extent[len(extent)-1].Last()
 	}
-	writtenOff := s.History.Roster.WrittenOff()
+	writtenOff, known := s.History.Roster.WrittenOff(), s.History.Ledger.Known()
 	returned := s.History.Ledger.Returned()
 	afterFormerGaps := s.History.Roster.AfterFormerGaps()
 	gaps, rebuilding := s.Site.State == report.Gaps, s.Site.State == report.Rebuilding
@@ -62,7 +62,7 @@ func (s Source) answer(ask wire.AskChart, view *CareView) func() (*wire.Chart, e
 			out.Sought = lost.Minus(writtenOff)
 		}
 		out.Sought = out.Sought.Union(afterFormerGaps)
-		out.Cleared = writtenOff.Minus(lost)
+		out.Cleared = report.ClearedBut(lost, writtenOff, known)
 		out.Standing = string(chart.Standing.Now())
 		out.MayLack, out.Unsent = chart.MayLack, chart.Unsent
 		keep := slices.Repeat([]bool{true}, len(chart.Entries))

@@ -82,7 +82,7 @@ func (v *CareView) Accounted() bool { return len(v.unnamed().Minus(v.source.Guid
 
 // Origin changes if a chart may have changed otherwise than in the pages of After, or by the coming of its old pages.
 func (v *CareView) Origin() string {
-	return fmt.Sprint(v.snapshot.Covers, len(v.snapshot.Charts), v.shortlist != nil, v.unnamed(), v.site.writtenOff)
+	return fmt.Sprint(v.snapshot.Covers, len(v.snapshot.Charts), v.shortlist != nil, v.unnamed(), v.site.writtenOffSum)
 }
 
 // Covers is the snapshot's positions.

@@ -108,6 +108,7 @@ type judge struct {
 
 type siteSpans struct {
 	extent, known, writtenOff event.Spans
+	writtenOffSum             event.Hash
 	pictures                  event.Spans // those that are missing
 	formerGaps                bool        // a former site was imported only in part
 	awaited                   ledger.Awaited
@@ -117,6 +118,7 @@ type siteSpans struct {
 func (s Source) spans() siteSpans {
 	h := s.History
 	site := siteSpans{extent: h.Stamped(), known: h.Ledger.Known(), writtenOff: h.Roster.WrittenOff(), formerGaps: len(h.FormerGaps()) > 0}
+	site.writtenOffSum = h.WrittenOffSum()
 	site.pictures = h.Ledger.Pictures().Lacked
 	site.awaited, site.skipped = s.Unsent.Named, s.Unsent.Skipped
 	return site

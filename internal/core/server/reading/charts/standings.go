@@ -46,6 +46,6 @@ func (st Standings) Basis() event.Hash {
 	s := st.source
 	unnamed := st.site.extent.Minus(st.site.known)
 	return sha256.Sum256(fmt.Appendln(nil,
-		s.Site.State, s.Site.Best, s.HeardEnough, unnamed, st.site.writtenOff, st.site.formerGaps,
+		s.Site.State, s.Site.Best, s.HeardEnough, unnamed, st.site.writtenOffSum, st.site.formerGaps,
 		st.site.awaited.Sum(), st.site.skipped, s.Guide.Covered(), s.Guide.Counted(), s.Guide.Unproved()))
 }

@@ -73,7 +73,7 @@ func (l *Lister) Basis(asOf int64, standing string, shared charts.SharedVersion,
 	snapshot := source.Guide.Snapshot()
 	after := l.history.Stamped().Minus(snapshot.Covers)
 	b.held = l.history.Ledger.Held(after.Union(b.known.OfTerm(l.history.Term())))
-	b.early = fmt.Sprint(b.facts, b.authors, snapshot.Covers, len(snapshot.Charts), source.Shortlist() != nil, after.Minus(b.known), l.history.Roster.WrittenOff(), l.history.Void)
+	b.early = fmt.Sprint(b.facts, b.authors, snapshot.Covers, len(snapshot.Charts), source.Shortlist() != nil, after.Minus(b.known), l.history.WrittenOffSum(), l.history.Void)
 	return b
 }
 

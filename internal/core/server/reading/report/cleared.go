@@ -7,13 +7,19 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// Cleared is the written-off positions that can hide no entry of a chart, under any spelling of its key. Either an index
+// Cleared has the written-off positions that can hide no entry of a chart, under any spelling of its key. Either an index
 // names their entries, or the directory, which lists the chart under its kinship, shows that they are other charts',
 // or they have been imported as new.
 func (s *Snapshot) Cleared(entity, kinship event.Entity) event.Spans {
 	unnamed := s.writtenOff.Minus(s.known)
 	its, _ := s.guide.Narrow(entity, directory.TagOf(kinship), unnamed, unnamed)
-	return s.writtenOff.Minus(its.LessReturned(s.Returned()))
+	return ClearedBut(its.LessReturned(s.Returned()), s.writtenOff, s.known)
+}
+
+// ClearedBut has the written-off positions but for some that may hide an entry of a chart. It also has the positions between them
+// that an index names, which hide nothing either. So it is short, however many separate gaps have been written off.
+func ClearedBut(hiding, writtenOff, known event.Spans) event.Spans {
+	return writtenOff.Minus(known).Union(known.Intersect(writtenOff.FromStart())).Minus(hiding)
 }
 
 // Sought is the positions that may hide an entry of a chart, and that no index names, no reachable phone has and nobody has
@@ -38,7 +44,7 @@ func (s *Snapshot) sought() event.Spans {
 // Losses changes whenever WrittenOff, Cleared, Sought or BlindSpells may.
 func (s *Snapshot) Losses() string {
 	unnamed := s.writtenOff.Minus(s.known).Union(s.sought())
-	return fmt.Sprint(s.writtenOff, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
+	return fmt.Sprint(s.writtenOffSum, unnamed, unnamed.Intersect(s.guide.Covered()), unnamed.Intersect(s.guide.Counted()), unnamed.Intersect(s.guide.Unproved()),
 		unnamed.LessReturned(s.Returned()), s.afterFormerGaps, s.BlindSpells())
 }
 

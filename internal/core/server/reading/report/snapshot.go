@@ -28,31 +28,32 @@ type Snapshot struct {
 	// Omitted is set only for an export.
 	Omitted history.Omitted
 
-	standing   Standing
-	extent     event.Spans
-	known      event.Spans
-	writtenOff event.Spans
-	formerGaps event.Spans
-	digested   event.Spans
-	awaited    ledger.Awaited
-	skipped    []history.Skipped
-	unsentOff  stretch.Ranges
-	members    map[event.PhoneID]roster.Member
-	former     map[event.PhoneID]string
-	copied     []event.PhoneID // of the former phones
-	facts      int
-	unheard    map[event.Term][]event.Unheard
-	holdings   roster.Holdings
-	absent     []Absentee
-	zone       string
-	classes    string
-	drugs      string
-	scores     string
-	guide      directory.Guide
-	lenders    []*directory.Snapshot
-	signer     trust.Server
-	notes      noteKeys
-	intruded   []event.ID // in the order of event.ID.Compare
+	standing      Standing
+	extent        event.Spans
+	known         event.Spans
+	writtenOff    event.Spans
+	writtenOffSum event.Hash
+	formerGaps    event.Spans
+	digested      event.Spans
+	awaited       ledger.Awaited
+	skipped       []history.Skipped
+	unsentOff     stretch.Ranges
+	members       map[event.PhoneID]roster.Member
+	former        map[event.PhoneID]string
+	copied        []event.PhoneID // of the former phones
+	facts         int
+	unheard       map[event.Term][]event.Unheard
+	holdings      roster.Holdings
+	absent        []Absentee
+	zone          string
+	classes       string
+	drugs         string
+	scores        string
+	guide         directory.Guide
+	lenders       []*directory.Snapshot
+	signer        trust.Server
+	notes         noteKeys
+	intruded      []event.ID // in the order of event.ID.Compare
 
 	afterFormerGaps event.Spans
 }
@@ -90,6 +91,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		intruded:   intruded,
 	}
 	s.afterFormerGaps = h.Roster.AfterFormerGaps()
+	s.writtenOffSum = h.WrittenOffSum()
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.skipped, s.unsentOff = h.Named(), h.Skipped(), h.Roster.UnsentWrittenOff()

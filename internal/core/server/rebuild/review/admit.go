@@ -60,7 +60,7 @@ func (q *Queue) Admit(e *event.Event, from Source) (Admission, error) {
 	verdict, err := q.Judge(e, from)
 	admitted := Admission{Verdict: verdict, ID: e.ID}
 	if err == nil && verdict == arrival.Return {
-		q.returning[e.ID] = true
+		q.noteReturning(e.ID)
 	}
 	if err != nil || !verdict.ForReview() || e.Bare() {
 		return admitted, err
@@ -155,22 +155,18 @@ func RivalID(e *event.Event) event.ID {
 // Rejudge looks again at the held events whose ids have come into the history. One that differs from what came is a rival,
 // and would otherwise pass for accepted. It reads at most so many.
 func (q *Queue) Rejudge(most int) {
-	due := slices.SortedFunc(q.unsettledInHistory, event.ID.Compare)
-	for _, id := range due[:min(len(due), most)] {
+	t := q.tally()
+	due := t.entered[:min(len(t.entered), most)]
+	t.entered = t.entered[len(due):]
+	for _, id := range due {
 		e, err := held.Read(q.store, held.Key(id))
 		if err == nil {
 			_, err = q.Hold(&e)
 		}
-		if !errors.Is(err, store.ErrUnreadable) && !errors.Is(err, ErrFull) {
+		if errors.Is(err, store.ErrUnreadable) || errors.Is(err, ErrFull) {
+			t.entered = append(t.entered, id)
+		} else {
 			delete(q.unsettled, id)
-		}
-	}
-}
-
-func (q *Queue) unsettledInHistory(yield func(event.ID) bool) {
-	for id := range q.unsettled {
-		if q.history.HasEvent(id) && !yield(id) {
-			return
 		}
 	}
 }

@@ -61,20 +61,49 @@ func (q *Queue) lacksCharts(id event.ID) bool {
 	return r.HeldCharts(id) == nil && !author.WrittenOff && !r.Accepted(id) && !r.Rejected(id) && !r.Closed()
 }
 
-// allSightings covers the events that are held here, those that had no room, and those that an earlier server held. An acceptance
-// can outlive a server whose stamp does not, so an accepted event counts until it has a stamp.
-func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
+// marks is the charts that lack an event because it awaits review, each with when the last of those was first held.
+type marks struct {
+	latest map[event.Entity]int64
+	last   int64 // the latest of all
+	added  int   // how many of the tally's outside events they cover
+}
+
+func (m *marks) add(seen sighting) {
+	for _, chart := range seen.Charts {
+		m.latest[chart] = max(m.latest[chart], seen.First)
+		m.last = max(m.last, seen.First)
+	}
+}
+
+// marks covers the events that are held here, those that had no room, and those that an earlier server held.
+func (q *Queue) marks(now int64, keys KeyRing) *marks {
+	t := q.tally()
+	if t.marks == nil {
+		t.marks = &marks{latest: map[event.Entity]int64{}}
+		q.mark(t.marks, slices.Collect(maps.Keys(q.turnedAway)), now)
+		q.markLacked(t.marks, t.lacked, keys)
+	}
+	q.mark(t.marks, t.outside[t.marks.added:], now)
+	t.marks.added = len(t.outside)
+	return t.marks
+}
+
+func (q *Queue) mark(m *marks, ids []event.ID, now int64) {
+	for _, id := range ids {
+		if !q.history.Roster.Rejected(id) {
+			m.add(q.sightingOf(id, now))
+		}
+	}
+}
+
+// markLacked goes by the roster. An acceptance can outlive a server whose stamp does not, so an accepted event counts until
+// it has a stamp.
+func (q *Queue) markLacked(m *marks, ids []event.ID, keys KeyRing) {
 	members := q.history.Roster
-	for _, id := range slices.DeleteFunc(slices.AppendSeq(q.IDs(), maps.Keys(q.turnedAway)), members.Rejected) {
-		all = append(all, q.sightingOf(id, now))
-	}
 	opened := map[string]bool{"": true}
-	decided := func(id event.ID) bool {
-		return members.Rejected(id) || members.Accepted(id) && len(q.history.Ledger.Stamps(id)) > 0
-	}
-	for _, id := range slices.DeleteFunc(q.lackedIDs(), decided) {
+	for _, id := range ids {
 		box := members.HeldCharts(id)
-		if opened[string(box)] {
+		if opened[string(box)] || members.Rejected(id) || members.Accepted(id) && len(q.history.Ledger.Stamps(id)) > 0 {
 			continue
 		}
 		opened[string(box)] = true
@@ -84,30 +113,25 @@ func (q *Queue) allSightings(now int64, keys KeyRing) (all []sighting) {
 				if len(seen.Charts) > mostCharts { // SealCharts has cut the list short
 					seen.Charts = append(seen.Charts, silence.AnyChart)
 				}
-				all = append(all, seen)
+				m.add(seen)
 			}
 		}
 	}
-	return all
 }
 
 // Charts gives those that lack an event because it awaits review, each with when the last of those was first held.
-// silence.AnyChart is among them if some are not known. It is given the site's time.
+// silence.AnyChart is among them if some are not known. It is given the site's time, and the same keys at every call.
+// The result is to be read and not kept.
 func (q *Queue) Charts(now int64, keys KeyRing) map[event.Entity]int64 {
-	latest := map[event.Entity]int64{}
-	for _, seen := range q.allSightings(now, keys) {
-		for _, chart := range seen.Charts {
-			latest[chart] = max(latest[chart], seen.First)
-		}
-	}
-	return latest
+	return q.marks(now, keys).latest
 }
 
 // Silences names the Charts, unless they are too many.
 func (q *Queue) Silences(now int64, keys KeyRing) (all []silence.Silence) {
-	latest := q.Charts(now, keys)
+	marks := q.marks(now, keys)
+	latest := marks.latest
 	if len(latest) > mostCharts {
-		latest = map[event.Entity]int64{silence.AnyChart: slices.Max(slices.Collect(maps.Values(latest)))}
+		latest = map[event.Entity]int64{silence.AnyChart: marks.last}
 	}
 	for chart, at := range latest {
 		all = append(all, silence.Silence{Held: chart, Knew: at, Until: at})

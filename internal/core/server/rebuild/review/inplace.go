@@ -3,6 +3,8 @@ package review
 import (
 	"bytes"
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 
 	"lifeboat/internal/format/held"
@@ -75,6 +77,7 @@ func (q *Queue) holdEntry(e *event.Entry) event.ID {
 	size := held.PutEntry(q.store, &kept)
 	q.entryBytes += size - q.entries[stamp]
 	q.entries[stamp] = size
+	q.tallied = nil
 	if !e.IsWrapper() {
 		q.wrapping.noteDue(stamp)
 	}
@@ -88,7 +91,8 @@ func (q *Queue) AtOwnPositions(events []event.Event) (entries []event.Entry, oth
 	for i := range events {
 		accepted[events[i].ID] = &events[i]
 	}
-	entries, err = q.entriesOf(func(s held.Stamp) bool { return accepted[s.ID] != nil }, func(id event.ID) (*event.Event, error) {
+	own := q.freeStamps(maps.Keys(q.entries), func(s held.Stamp) bool { return accepted[s.ID] != nil })
+	entries, err = q.entriesOf(own, func(id event.ID) (*event.Event, error) {
 		return accepted[id], nil
 	})
 	if err != nil || len(entries) == 0 {
@@ -111,10 +115,32 @@ func (q *Queue) BorneOut() []event.Entry {
 // goingBack is the events whose borne out entries the ledger has yet to have. A later stamp of one does not stand in for that entry.
 func (q *Queue) goingBack() map[event.ID]bool {
 	ids := map[event.ID]bool{}
-	for _, stamp := range q.freeStamps(q.isBorneOut(event.Position{})) {
+	for _, stamp := range q.freeStamps(q.mayReturn(), q.isBorneOut(event.Position{})) {
 		ids[stamp.ID] = true
 	}
 	return ids
+}
+
+// mayReturn yields the stored entries whose writes have come some other way, and whose positions the ledger lacks.
+func (q *Queue) mayReturn() iter.Seq[held.Stamp] {
+	t, h := q.tally(), q.history
+	if t.mayReturn == nil {
+		t.mayReturn = map[held.Stamp]bool{}
+		for s := range q.entries {
+			if q.returning[s.ID] || h.HasEvent(s.ID) {
+				t.mayReturn[s] = true
+			}
+		}
+	}
+	maps.DeleteFunc(t.mayReturn, func(s held.Stamp, _ bool) bool { return h.Ledger.Known().Has(s.At) })
+	return maps.Keys(t.mayReturn)
+}
+
+// noteReturning is for an event whose plausible entry has its author's word.
+func (q *Queue) noteReturning(id event.ID) {
+	if q.returning[id] = true; q.tallied != nil {
+		q.tallied.mayReturn = nil
+	}
 }
 
 // isBorneOut is told of the last position that is about to be admitted, if there is one.
@@ -131,7 +157,7 @@ func (q *Queue) isBorneOut(last event.Position) func(held.Stamp) bool {
 
 func (q *Queue) borneOutBefore(last event.Position) ([]event.Entry, error) {
 	h := q.history
-	return q.entriesOf(q.isBorneOut(last), func(id event.ID) (*event.Event, error) {
+	return q.entriesOf(q.freeStamps(q.mayReturn(), q.isBorneOut(last)), func(id event.ID) (*event.Event, error) {
 		if !h.HasEvent(id) {
 			e, err := held.Read(q.store, held.Key(id))
 			return &e, err
@@ -141,11 +167,10 @@ func (q *Queue) borneOutBefore(last event.Position) ([]event.Entry, error) {
 	})
 }
 
-// entriesOf reads the stored entries that pass a test, whose positions are free, and that are of the very writes which their
-// ids stand for. It forgets those that can never be of use.
-func (q *Queue) entriesOf(test func(held.Stamp) bool, writeOf func(event.ID) (*event.Event, error)) (entries []event.Entry, _ error) {
+// entriesOf reads those of some stored entries that are of the very writes which their ids stand for.
+// It forgets those that can never be of use.
+func (q *Queue) entriesOf(stamps []held.Stamp, writeOf func(event.ID) (*event.Event, error)) (entries []event.Entry, _ error) {
 	h := q.history
-	stamps := q.freeStamps(test)
 	if len(stamps) == 0 {
 		return nil, nil
 	}
@@ -164,14 +189,15 @@ func (q *Queue) entriesOf(test func(held.Stamp) bool, writeOf func(event.ID) (*e
 			entries = append(entries, e)
 		} else {
 			delete(q.entries, stamp)
+			q.tallied = nil
 		}
 	}
 	return oneAtEach(entries), nil
 }
 
-// freeStamps is those of the stored entries that pass a test, and whose positions are free.
-func (q *Queue) freeStamps(test func(held.Stamp) bool) (stamps []held.Stamp) {
-	for stamp := range q.entries {
+// freeStamps is those of some stored entries that pass a test, and whose positions are free.
+func (q *Queue) freeStamps(among iter.Seq[held.Stamp], test func(held.Stamp) bool) (stamps []held.Stamp) {
+	for stamp := range among {
 		if stamp.At.Term <= q.history.Term() && q.isFree(stamp.At) && test(stamp) {
 			stamps = append(stamps, stamp)
 		}

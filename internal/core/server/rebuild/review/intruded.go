@@ -2,12 +2,13 @@ package review
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/core/server/operator/admission"
-	"lifeboat/internal/format/held"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
@@ -15,20 +16,68 @@ import (
 // Intruded is the events, in order, that a revoked phone or token got into the history through a server that had not heard of the
 // revocation, and that no operator has accepted. One that lacks its body is a gap, and cannot be reviewed yet.
 // A phone counts as revoked here for any time in which it was not a carer's.
-func (q *Queue) Intruded() (ids []event.ID) {
-	h := q.history
-	if records := h.Roster.Vector().Len(); q.cleared == nil || records != q.clearedUnder {
-		q.cleared, q.clearedUnder = map[event.PhoneID]int{}, records
+// The caller must not change the list.
+func (q *Queue) Intruded() []event.ID { return slices.Clip(q.intruders().ids) }
+
+// intruders is that list, and all that it rests on beyond a tally.
+type intruders struct {
+	ids      []event.ID
+	byTokens int // how many of them no phone wrote
+	basis    intrusionBasis
+}
+
+type intrusionBasis struct {
+	past   history.Past
+	stamps int // the sum of the suspects' revisions
+}
+
+func (q *Queue) intruders() *intruders {
+	t, h := q.tally(), q.history
+	suspects := q.suspects()
+	basis := intrusionBasis{past: h.Past()}
+	for _, m := range suspects {
+		basis.stamps += h.Ledger.RevisionOf(m.Phone)
 	}
-	members := h.Roster.Members()
+	if t.intruders != nil && t.intruders.basis == basis {
+		return t.intruders
+	}
+	ids, certain := q.findIntruded(suspects)
+	found := &intruders{ids: ids, basis: basis}
+	found.byTokens, _ = slices.BinarySearchFunc(ids, event.ID{Phone: 1}, event.ID.Compare)
+	if certain {
+		t.intruders = found
+	}
+	return found
+}
+
+// suspects is the phones that have lost their right to write at some time, and have a stamp from after that.
+func (q *Queue) suspects() (suspects []*roster.Member) {
+	r := q.history.Roster
+	if q.suspicions == nil || r.Length() != q.suspicionsUnder {
+		q.suspicions, q.suspicionsUnder = map[event.PhoneID]suspicion{}, r.Length()
+	}
+	members := r.Members()
 	for i := range members {
-		m := &members[i]
-		if !m.LostItsRight() || m.Line != m.Phone || q.isCleared(m) {
-			continue
+		if m := &members[i]; m.LostItsRight() && m.Line == m.Phone && q.isSuspect(m) {
+			suspects = append(suspects, m)
 		}
-		untrusted := m.AfterItsRight(h.Extent)
+	}
+	return suspects
+}
+
+// findIntruded is not certain if the disk has failed, and an event is listed only because it could not be compared.
+func (q *Queue) findIntruded(suspects []*roster.Member) (ids []event.ID, certain bool) {
+	h := q.history
+	certain = true
+	stamped := h.Extent.Union(h.Ledger.Known().OfTerm(h.Term())) // the extent has a stamp only once it is committed
+	for _, m := range suspects {
+		untrusted := m.AfterItsRight(stamped)
 		for _, id := range h.Ledger.FirstStampedIn(m.Phone, untrusted) {
-			if !h.Roster.Reviewed()[id] && !m.Written.Has(id) && !m.WrittenAsCarer.Has(id) && h.HasEvent(id) && !q.knownBefore(id, untrusted) {
+			if h.Roster.Reviewed()[id] || m.Written.Has(id) || m.WrittenAsCarer.Has(id) || !h.HasEvent(id) {
+				continue
+			}
+			known, err := q.knownBefore(id, untrusted)
+			if certain = certain && err == nil; !known {
 				ids = append(ids, id)
 			}
 		}
@@ -39,18 +88,24 @@ func (q *Queue) Intruded() (ids []event.ID) {
 		}
 	}
 	slices.SortFunc(ids, event.ID.Compare)
-	return slices.Compact(ids)
+	return slices.Compact(ids), certain
 }
 
-// isCleared reports whether a revoked phone has no untrusted stamp. It remembers that, since a long mission retires a thousand
-// phones, and every read asks about them all.
-func (q *Queue) isCleared(m *roster.Member) bool {
+// A suspicion is whether a phone had an untrusted stamp, at some revision of its stamps.
+type suspicion struct {
+	revision int
+	suspect  bool
+}
+
+// isSuspect remembers its answer, since a long mission retires a thousand phones, and every read asks about them all.
+func (q *Queue) isSuspect(m *roster.Member) bool {
 	l := q.history.Ledger
-	revision := l.RevisionOf(m.Phone)
-	if q.cleared[m.Phone] != revision && len(l.FirstStampedIn(m.Phone, m.AfterItsRight(l.Known()))) == 0 {
-		q.cleared[m.Phone] = revision
+	known := q.suspicions[m.Phone]
+	if revision := l.RevisionOf(m.Phone); known.revision != revision && !known.suspect {
+		known = suspicion{revision, len(l.FirstStampedIn(m.Phone, m.AfterItsRight(l.Known()))) > 0}
+		q.suspicions[m.Phone] = known
 	}
-	return q.cleared[m.Phone] == revision
+	return known.suspect
 }
 
 // byRevokedTokens is the events at the roster's doubted positions. To find them is to look at every outside write, so
@@ -65,22 +120,22 @@ func (q *Queue) byRevokedTokens() []event.ID {
 
 // knownBefore reports whether an event has a later stamp that its phone's revocation trusts. The two are compared, since a
 // thief could give an old id to something new.
-func (q *Queue) knownBefore(id event.ID, untrusted event.Spans) bool {
+func (q *Queue) knownBefore(id event.ID, untrusted event.Spans) (bool, error) {
 	stamps := slices.DeleteFunc(q.history.Ledger.Stamps(id), func(at event.Position) bool { return !q.history.Ledger.Holds(at) })
 	i := slices.IndexFunc(stamps, func(at event.Position) bool { return !untrusted.Has(at) })
 	if i <= 0 {
-		return i == 0
+		return i == 0, nil
 	}
 	pair := [2]event.Position{stamps[0], stamps[i]}
 	if _, compared := q.alike[pair]; !compared {
 		first, errFirst := q.eventAt(pair[0])
 		trusted, errTrusted := q.eventAt(pair[1])
-		if errFirst != nil || errTrusted != nil {
-			return false
+		if err := errors.Join(errFirst, errTrusted); err != nil {
+			return false, err
 		}
 		q.alike[pair] = bytes.Equal(first.Append(nil), trusted.Append(nil))
 	}
-	return q.alike[pair]
+	return q.alike[pair], nil
 }
 
 func (q *Queue) eventAt(at event.Position) (event.Event, error) {
@@ -117,47 +172,20 @@ func (q *Queue) Exceptions() (except []string) {
 			except = append(except, fmt.Sprintf("%d %s", n, what))
 		}
 	}
-	intruded := q.Intruded()
-	byPhones := slices.DeleteFunc(slices.Clone(intruded), func(id event.ID) bool { return id.Phone == 0 })
-	count(len(byPhones), "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
-	count(len(intruded)-len(byPhones), "events in the history that a token wrote after it was revoked; see `lifeboat review`")
+	intruded := q.intruders()
+	count(len(intruded.ids)-intruded.byTokens, "events in the history that a phone handed in after it was revoked; see `lifeboat review`")
+	count(intruded.byTokens, "events in the history that a token wrote after it was revoked; see `lifeboat review`")
 	const mostNamed = 32
 	disowned := q.history.Roster.AllDisowned()
 	for _, m := range disowned[:min(len(disowned), mostNamed)] {
 		except = append(except, fmt.Sprintf("phone %.*s, enrolled by a revoked server", admission.MaxNameBytes, m.Label))
 	}
 	count(len(disowned)-mostNamed, "more phones that a revoked server enrolled")
-	fromRetired, others := q.countWaiting()
-	count(fromRetired, "events from a copy of a retired phone; see `lifeboat review`")
-	count(others, "events that are held for review; see `lifeboat review`")
+	// A revoked phone is an exception itself. A retired one is none, unless a backup or a copy of it has turned up with writes.
+	waiting := q.countWaiting()
+	count(waiting.fromRetired, "events from a copy of a retired phone; see `lifeboat review`")
+	count(waiting.others, "events that are held for review; see `lifeboat review`")
 	count(len(q.turnedAway), "events that must wait where they are, until accepting or rejecting others makes room; see `lifeboat review`")
-	counted := func(id event.ID) bool { return q.turnedAway[id] || q.history.Roster.Rejected(id) }
-	count(len(slices.DeleteFunc(q.lackedIDs(), counted)), "events that an earlier server held for review, until a phone that has them connects")
+	count(q.tally().leftBehind, "events that an earlier server held for review, until a phone that has them connects")
 	return except
-}
-
-// countWaiting leaves out the held events of revoked phones, which are exceptions themselves. A retired phone is none, unless a
-// backup or a copy of it has turned up with writes.
-func (q *Queue) countWaiting() (fromRetired, others int) {
-	for _, id := range q.Waiting() {
-		if m, _ := q.history.Roster.Member(id.Phone); m.Retired {
-			fromRetired++
-		} else if !m.Revoked {
-			others++
-		}
-	}
-	return fromRetired, others
-}
-
-// listedAndLacked counts the events that the roster names for review, and whose bodies this server lacks.
-func (q *Queue) listedAndLacked() int { return len(q.lackedIDs()) }
-
-// lackedIDs is those events, in no order.
-func (q *Queue) lackedIDs() (ids []event.ID) {
-	for id := range q.history.Roster.Reviewed() {
-		if _, has := q.sizes[held.Key(id)]; !has && !q.history.HasEvent(id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

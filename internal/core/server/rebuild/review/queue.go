@@ -39,9 +39,10 @@ type Queue struct {
 	returning  map[event.ID]bool           // and those that have it, from a copy
 	sealed     map[event.ID]event.Position // see NoteSealed
 
-	// cleared has the revoked phones that have no untrusted stamp, each with the revision of its stamps when that was found.
-	cleared      map[event.PhoneID]int
-	clearedUnder int // how many records the roster had
+	tallied *tally // nil if it must be counted again
+
+	suspicions      map[event.PhoneID]suspicion // of each phone that has lost its right to write
+	suspicionsUnder int                         // how many records the roster had
 
 	doubted     []event.ID  // what revoked tokens wrote
 	doubtedHeld event.Spans // the positions that those were found in
@@ -63,7 +64,7 @@ func OpenQueue(h *history.History, st store.Store) *Queue {
 	q.sightings, q.turnedAway = map[event.ID]sighting{}, map[event.ID]bool{}
 	q.wrapping = wrapping{
 		due: map[held.Stamp]bool{}, done: map[held.Stamp]wrapped{}, imported: map[event.ID]bool{}, strays: map[event.ID]event.Event{},
-		pictures: map[event.ID]bool{},
+		pictures: map[event.ID]bool{}, withBody: map[event.ID]bool{},
 	}
 	q.plausible, q.returning = map[event.ID]event.Position{}, map[event.ID]bool{}
 	q.sealed = map[event.ID]event.Position{}
@@ -117,11 +118,13 @@ func (q *Queue) put(e *event.Event) {
 	if q.turnedAway[e.ID] {
 		delete(q.turnedAway, e.ID)
 		delete(q.sightings, e.ID)
+		q.tallied = nil
 	}
 	q.sizes[key] = held.Put(q.store, e)
 	q.bytes += q.sizes[key]
 	q.unsettled[e.ID] = true
-	q.wrapping.noteDue(held.Stamp{ID: e.ID})
+	q.countNew(e.ID)
+	q.noteNewlyDue(held.Stamp{ID: e.ID})
 	q.history.NoteHeld(e.ID)
 	q.history.NoteInHand(q.lacked[e.ID]...)
 	delete(q.lacked, e.ID)
@@ -130,7 +133,7 @@ func (q *Queue) put(e *event.Event) {
 // WantsOf reports, once for each connection, whether a mirror should be asked for the events that it held while it led.
 func (q *Queue) WantsOf(mirror *clients.Session) bool {
 	asked := q.asked.Of(mirror)
-	if *asked || q.listedAndLacked() == 0 {
+	if *asked || len(q.tally().lacked) == 0 {
 		return false
 	}
 	*asked = true
@@ -172,14 +175,8 @@ func (q *Queue) DeleteDamaged() (deleted bool) {
 }
 
 // IDs is the held events that are not in the history, in each author's order.
-func (q *Queue) IDs() (ids []event.ID) {
-	for key := range q.sizes {
-		if id, err := held.ID(key); err == nil && !q.history.HasEvent(id) {
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, event.ID.Compare)
-	return ids
+func (q *Queue) IDs() []event.ID {
+	return slices.SortedFunc(slices.Values(q.tally().outside), event.ID.Compare)
 }
 
 // TakeUnlisted is the newly held events that the caller should put on the roster, so that a replacement knows what it lacks.
@@ -191,13 +188,11 @@ func (q *Queue) TakeUnlisted(keys KeyRing) (fresh []event.ID) {
 		return nil
 	}
 	q.listed = now
-	room := MaxListed
-	for _, accepted := range onRoster {
-		if !accepted {
-			room--
-		}
-	}
-	for _, id := range q.IDs() {
+	t := q.tally()
+	room := MaxListed - t.unaccepted
+	unexamined := slices.SortedFunc(slices.Values(t.outside[t.examined:]), event.ID.Compare)
+	t.examined = len(t.outside)
+	for _, id := range unexamined {
 		switch _, known := onRoster[id]; {
 		case !known && room > 0:
 			fresh = append(fresh, id)

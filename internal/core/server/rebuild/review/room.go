@@ -1,7 +1,6 @@
 package review
 
 import (
-	"maps"
 	"slices"
 
 	"lifeboat/internal/format/held"
@@ -39,6 +38,7 @@ func (q *Queue) turnAway(e *event.Event) {
 		return
 	}
 	q.turnedAway[e.ID] = true
+	q.tallied = nil
 	q.sightings[e.ID] = sighting{Charts: slices.Clone(e.Entities)}
 	if len(q.turnedAway) == MaxListed {
 		q.sightings[e.ID] = sighting{Charts: []event.Entity{silence.AnyChart}}
@@ -57,7 +57,12 @@ func (q *Queue) givenUp(id event.ID) bool {
 // MakeRoom stops counting the records that have been accepted or rejected. It reports whether that has made room
 // for writes that were turned away, which must then be asked for again.
 func (q *Queue) MakeRoom() bool {
-	maps.DeleteFunc(q.turnedAway, func(id event.ID, _ bool) bool { return q.history.HasEvent(id) || q.givenUp(id) })
+	for id := range q.turnedAway {
+		if q.history.HasEvent(id) || q.givenUp(id) {
+			delete(q.turnedAway, id)
+			q.tallied = nil
+		}
+	}
 	now := listing{held: len(q.unsettled), acts: q.history.Roster.CountActs()}
 	if q.bytes < maxWithPictures || now == q.counted {
 		return false

@@ -18,6 +18,7 @@ import (
 func (q *Queue) NoteVoid(at event.Position, id event.ID) {
 	if !q.Full() && !held.HasVoid(q.store, at, id) {
 		held.PutVoid(q.store, at, id)
+		q.forgetLine()
 	}
 	q.noteStampOf(id, at)
 }

@@ -29,6 +29,7 @@ type wrapping struct {
 	done     map[held.Stamp]wrapped
 	imported map[event.ID]bool
 	pictures map[event.ID]bool // whether each record that has been read is one
+	withBody map[event.ID]bool // the events that are in some wrapper, body and all
 	news     bool              // something has become due since the last round
 
 	unwrapper held.Unwrapper
@@ -36,6 +37,7 @@ type wrapping struct {
 	reading   bool        // a job is under way
 	readBytes int
 	mended    [2]int // how many wrappers were holes, and how many records were stored, when that was last tried
+	mendedAt  uint64 // the ledger's version of its pages when those were last counted
 
 	strays     map[event.ID]event.Event // wrappers that came in excluded runs, until they are stamped again
 	strayBytes int
@@ -50,6 +52,42 @@ type wrapped struct {
 func (w *wrapping) noteDue(stamp held.Stamp) {
 	if _, done := w.done[stamp]; !done {
 		w.due[stamp], w.news = true, true
+	}
+}
+
+// A line is the records that are due, and have not been found to lack room. It is made afresh only when a decision or a page may
+// have changed that, so the records beyond the bounds cost a round nothing.
+type line struct {
+	stamps       []held.Stamp
+	was          map[event.ID]event.Position // see firstVoids
+	used         map[bool]usage
+	pages        uint64 // the ledger's version of those
+	onlyImported bool
+}
+
+// noteNewlyDue is for an event that has just been stored, and has no entry.
+func (q *Queue) noteNewlyDue(stamp held.Stamp) {
+	q.wrapping.noteDue(stamp)
+	if t := q.tallied; t != nil && t.line != nil && q.wrapping.due[stamp] && !q.history.HasEvent(stamp.ID) {
+		t.line.stamps = append(t.line.stamps, stamp)
+	}
+}
+
+func (q *Queue) forgetLine() {
+	if q.tallied != nil {
+		q.tallied.line = nil
+	}
+}
+
+// noteWrapped is for a record whose wrappers are in the history.
+func (q *Queue) noteWrapped(stamp held.Stamp, done wrapped) {
+	w, h := &q.wrapping, q.history
+	w.done[stamp] = done
+	delete(w.due, stamp)
+	if id := stamp.ID; done.bytes > event.EntryWeight && !w.withBody[id] {
+		if w.withBody[id] = true; q.tallied != nil && q.Has(id) && !h.HasEvent(id) && !h.Roster.Rejected(id) {
+			q.tallied.unwrapped--
+		}
 	}
 }
 
@@ -91,13 +129,12 @@ func (q *Queue) Unwrap(read Wrappers) (records []event.Entry, _ error) {
 		return nil, read.err
 	}
 	w.read = w.read.Union(read.asked)
+	q.forgetLine()
 	for i := range read.entries {
 		w.readBytes += len(read.entries[i].Body)
 		if e, at, complete := w.unwrapper.Add(&read.entries[i]); complete {
-			stamp := held.Stamp{At: e.Position, ID: e.ID}
-			w.done[stamp] = wrapped{at, len(e.Body) + event.EntryWeight}
+			q.noteWrapped(held.Stamp{At: e.Position, ID: e.ID}, wrapped{at, len(e.Body) + event.EntryWeight})
 			w.pictures[e.ID] = e.IsPicture()
-			delete(w.due, stamp)
 			records = append(records, q.holdUnwrapped(e))
 		}
 	}
@@ -133,7 +170,10 @@ func (q *Queue) holdStray(e *event.Entry) {
 }
 
 // NoteImported says that an operator has brought a held event, and waits for it to be safe.
-func (q *Queue) NoteImported(id event.ID) { q.wrapping.imported[id], q.wrapping.news = true, true }
+func (q *Queue) NoteImported(id event.ID) {
+	q.wrapping.imported[id], q.wrapping.news = true, true
+	q.forgetLine()
+}
 
 func (q *Queue) isImported(id event.ID) bool {
 	return q.wrapping.imported[id] || q.history.Roster.Docketed().Has(id)
@@ -151,31 +191,27 @@ func (q *Queue) Wrap(onlyImported bool, stamp func(event.Event) event.Position) 
 		q.restampStrays(stamp)
 		q.mendWrappers(stamp)
 	}
-	due := q.dueForWrapping()
-	if len(due) == 0 {
+	if len(w.due) == 0 || onlyImported && len(w.imported)+len(q.history.Roster.Docketed()) == 0 {
 		return
 	}
-	void, err := q.Voids()
+	line, err := q.line(onlyImported)
 	if err != nil {
 		return
 	}
-	was, room := firstVoids(void), wrapBytes
-	used := q.wrappedBytes()
 	mustWait := func(id event.ID) bool {
 		isPicture, known := w.pictures[id]
-		return !q.isImported(id) && (onlyImported || known && used[isPicture].full(id.Phone))
+		return !q.isImported(id) && (onlyImported || known && line.used[isPicture].full(id.Phone))
 	}
-	for _, s := range due {
+	var unread []held.Stamp // the next round tries these again, and Events finds one that is damaged
+	for room := wrapBytes; len(line.stamps) > 0 && room > 0; line.stamps = line.stamps[1:] {
+		s := line.stamps[0]
 		if mustWait(s.ID) {
 			continue
 		}
-		if room <= 0 {
-			w.news = true
-			return
-		}
-		e, err := q.recordOf(s, was[s.ID])
+		e, err := q.recordOf(s, line.was[s.ID])
 		if err != nil {
-			continue // Events finds one that is damaged
+			unread = append(unread, s)
+			continue
 		}
 		done := wrapped{bytes: len(e.Body) + event.EntryWeight}
 		room -= done.bytes
@@ -185,19 +221,31 @@ func (q *Queue) Wrap(onlyImported bool, stamp func(event.Event) event.Position) 
 		for _, wrapper := range held.Wrap(&e) {
 			done.at = done.at.Union(event.Spans{stamp(wrapper).Span()})
 		}
-		w.done[s], w.read = done, w.read.Union(done.at)
-		delete(w.due, s)
-		used[e.IsPicture()][s.ID.Phone] += done.bytes
+		q.noteWrapped(s, done)
+		w.read = w.read.Union(done.at)
+		line.used[e.IsPicture()][s.ID.Phone] += done.bytes
 	}
+	w.news = w.news || len(line.stamps) > 0
+	line.stamps = append(line.stamps, unread...)
+}
+
+func (q *Queue) line(onlyImported bool) (*line, error) {
+	t, pages := q.tally(), q.history.Ledger.PagesVersion()
+	if l := t.line; l != nil && l.onlyImported == onlyImported && (l.pages == pages || len(q.entries) == 0) {
+		return l, nil
+	}
+	void, err := q.Voids()
+	if err != nil {
+		return nil, err
+	}
+	t.line = &line{stamps: q.dueForWrapping(), was: firstVoids(void), used: q.wrappedBytes(), pages: pages, onlyImported: onlyImported}
+	return t.line, nil
 }
 
 // dueForWrapping is the held events, each as its entries if it has any with a body. It also has the entries that are borne out
 // before any of those, which an acceptance will want.
 func (q *Queue) dueForWrapping() (due []held.Stamp) {
 	w, h := &q.wrapping, q.history
-	if len(w.due) == 0 {
-		return nil
-	}
 	var lastWaiting event.Position
 	stamped := map[event.ID]bool{}
 	for s, size := range q.entries {
@@ -268,9 +316,10 @@ func (q *Queue) mendWrappers(stamp func(event.Event) event.Position) {
 	h := q.history
 	wrappers := h.Ledger.Wrappers()
 	holes := wrappers.Len() - h.Ledger.CountHeld(wrappers)
-	if holes == 0 {
+	if holes == 0 || holes == q.tally().mended && h.Ledger.PagesVersion() == q.wrapping.mendedAt {
 		return
 	}
+	q.tally().mended, q.wrapping.mendedAt = holes, h.Ledger.PagesVersion()
 	stamps := slices.Collect(maps.Keys(q.entries))
 	for _, id := range h.Roster.EverReviewed() {
 		if h.HasEvent(id) {
@@ -326,9 +375,5 @@ func (q *Queue) Uncopied(unsafe func(event.Spans) event.Spans) int {
 
 // Unwrapped is the held events that are in no wrapper, in each author's order. No phone, spare or mirror is given those.
 func (q *Queue) Unwrapped() []event.ID {
-	hasBody := map[event.ID]bool{}
-	for s, done := range q.wrapping.done {
-		hasBody[s.ID] = hasBody[s.ID] || done.bytes > event.EntryWeight
-	}
-	return slices.DeleteFunc(q.IDs(), func(id event.ID) bool { return hasBody[id] })
+	return slices.DeleteFunc(q.IDs(), func(id event.ID) bool { return q.wrapping.withBody[id] })
 }

@@ -98,15 +98,18 @@ func (k *Keeper) Provisional() bool {
 }
 
 func (k *Keeper) verdictOn(e *earlier) checkpoint.Verdict {
-	switch {
-	case e.verdict != "":
+	if e.verdict != "" {
 		return e.verdict
-	case k.unprovable(e) == 0:
-		return checkpoint.Checking
-	case k.lacks(k.awaited(e)) == 0:
-		return checkpoint.Excepted
 	}
-	return checkpoint.Incomplete
+	return e.uncompared.Get(k.history, func() checkpoint.Verdict {
+		switch {
+		case k.unprovable(e) == 0:
+			return checkpoint.Checking
+		case k.lacks(k.awaited(e)) == 0:
+			return checkpoint.Excepted
+		}
+		return checkpoint.Incomplete
+	})
 }
 
 // awaited is the positions of a checkpoint that nobody has given up, but for pictures.

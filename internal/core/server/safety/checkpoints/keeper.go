@@ -70,6 +70,9 @@ type earlier struct {
 	triedListed bool // it has been compared by those, whatever came of that
 	checking    bool
 	retryAt     time.Duration // set if the history could not be read for it
+
+	uncompared history.Memo[checkpoint.Verdict] // how it stands until it has been
+	lacking    history.Memo[lacking]
 }
 
 func newEarlier(issue checkpoint.Issue) *earlier {

@@ -24,6 +24,9 @@ type Standing struct {
 	Vouchers []string           `json:"vouchers"` // their names
 }
 
+// lacking is the counts of a Standing that take a look at every gap.
+type lacking struct{ covered, leftOut int }
+
 // Standing is nil if there is no such checkpoint.
 func (k *Keeper) Standing() *Standing {
 	e := k.telling()
@@ -32,9 +35,9 @@ func (k *Keeper) Standing() *Standing {
 	}
 	st := &Standing{Events: e.Events, Time: labelTime(e.Time), Verdict: k.verdictOn(e), Code: e.Code(), Vouchers: []string{}}
 	st.Matches = st.Verdict == checkpoint.Matches
-	st.Lacking = k.lacks(e.Covers)
+	lacks := e.lacking.Get(k.history, func() lacking { return lacking{k.lacks(e.Covers), k.leftOut(e)} })
+	st.Lacking, st.LeftOut = lacks.covered, lacks.leftOut
 	st.Later = k.history.Ledger.CountHeld(k.history.Ledger.Known().Minus(e.Covers))
-	st.LeftOut = k.leftOut(e)
 	st.Revoked = k.revoked(e)
 	for _, line := range k.vouchers[e.Name] {
 		member, _ := k.history.Roster.Member(line)
