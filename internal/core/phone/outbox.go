@@ -65,6 +65,9 @@ type outbox struct {
 	writes   writeList
 	queue    []*pending // the local ones that are not sent
 	byID     map[event.ID]*pending
+	boots    map[uint64]bootsWrites
+	changes  changes
+	held     *heldWrites // nil until it is next wanted
 	cache    eventCache
 	forms    *formLog
 	safe     safeWrites
@@ -101,6 +104,7 @@ type outbox struct {
 // it fails.
 func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget), keepsForms: !cfg.FormsEndWithBoot}
+	o.boots = map[uint64]bootsWrites{}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last
 	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}
@@ -188,6 +192,8 @@ func newPending(e *event.Event, number uint64, token string) *pending {
 func (o *outbox) track(w *pending) {
 	o.writes.add(w)
 	o.byID[w.id] = w
+	o.countInBoot(w, +1)
+	o.noteChange(w)
 	o.weigh(w, +1)
 	if w.state != event.Refused {
 		o.startCopying(w)
@@ -203,6 +209,8 @@ func (o *outbox) track(w *pending) {
 // untrack undoes track, for a write that the caller has taken out of o.writes and the queue.
 func (o *outbox) untrack(w *pending) {
 	delete(o.byID, w.id)
+	o.countInBoot(w, -1)
+	o.noteChange(w)
 	o.weigh(w, -1)
 	o.stopCopying(w.id)
 }
@@ -229,17 +237,19 @@ func (o *outbox) weigh(w *pending, sign int64) {
 
 // setState changes the state of a write that stays in the outbox.
 func (o *outbox) setState(w *pending, state event.State, at event.Position) {
+	o.noteChange(w)
 	o.weigh(w, -1)
 	w.state = state
 	w.position = at
 	o.weigh(w, +1)
 	w.changed()
+	o.noteChange(w)
 }
 
 // mayBeOvertaken reports whether a write of an earlier boot could yet be stamped again, after this boot's.
 // Then any one of this boot's events must be enough to put the two in order.
 func (o *outbox) mayBeOvertaken() bool {
-	for w := range o.writes.all() {
+	for w := range o.writes.within((*section).hasUnrefused) {
 		if w.state != event.Refused {
 			return w.id.Boot != o.next.Boot
 		}

@@ -220,7 +220,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.runStore.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
 	p.sweep = newSweep(p.shares)
-	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
+	p.recall = recall{searched: map[string]bool{}, found: map[subject]event.Spans{}}
 	p.siteClock = loadSiteClock(st)
 	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
 	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh

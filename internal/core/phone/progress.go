@@ -37,6 +37,17 @@ func (p *Phone) Unsaved() (writes []Progress) {
 	return writes
 }
 
+// ProgressOf gives one write of Unsaved, if it is among them.
+func (p *Phone) ProgressOf(id event.ID) (_ Progress, unsaved bool) {
+	if w := p.outbox.byID[id]; w != nil {
+		return p.progressOf(w), true
+	}
+	if i := slices.IndexFunc(p.outbox.suspended, func(w *pending) bool { return w.id == id }); i >= 0 {
+		return p.progressOf(p.outbox.suspended[i]), true
+	}
+	return Progress{}, false
+}
+
 // Saved reports whether a server has told this phone that one of its writes is safe. The position is zero if it is not known.
 func (p *Phone) Saved(id event.ID, at event.Position) bool {
 	s := &p.outbox.safe

@@ -12,7 +12,7 @@ import (
 // by, such as the command line. It reads each old index once in a boot.
 type recall struct {
 	searched   map[string]bool // by the item's key
-	found      map[subject][]event.Position
+	found      map[subject]event.Spans
 	namedLarge map[string][]namedLarge // by the item's key
 	synced     event.Spans             // the positions that the phone had in an index when its last sync ended
 	// syncedTo is how far the sync of some time took it. It is worked out when a hub first names saved records.
@@ -33,13 +33,13 @@ func (p *Phone) groupOf(kind string) int {
 	return slices.IndexFunc(p.cfg.Recalls, func(group []string) bool { return slices.Contains(group, kind) })
 }
 
-// recalled gives the entries of a write's subjects that lie outside the stretches which it names anyway, the newest
-// first. They are of older terms, or on the far side of something that the phone lacks and a sync has not brought.
-// The ties come last, since a write has room for only so many.
-func (p *Phone) recalled(w event.Write, named event.Spans) []event.Position {
+// recalled gives the entries of a write's subjects that lie outside the stretches which it names anyway. They are of older
+// terms, or on the far side of something that the phone lacks and a sync has not brought. It gives a set for each entity, and
+// the ties apart, since a write has room for only so many.
+func (p *Phone) recalled(w event.Write, named event.Spans) (related, ties []event.Spans) {
 	group := p.groupOf(w.Kind)
 	if group < 0 && len(p.cfg.Ties) == 0 {
-		return nil
+		return nil, nil
 	}
 	for _, it := range p.runStore.Items() {
 		if p.recall.searched[it.Key] || it.Parts&(run.Essential|run.Sliced) == 0 || named.Covers(it.Span) {
@@ -49,15 +49,11 @@ func (p *Phone) recalled(w event.Write, named event.Spans) []event.Position {
 			p.search(it)
 		}
 	}
-	return slices.Concat(p.recall.of(w.Entities, group), p.recall.of(w.Entities, tiesGroup))
-}
-
-func (r *recall) of(entities []event.Entity, group int) (positions []event.Position) {
-	for _, entity := range entities {
-		positions = append(positions, r.found[subject{entity, group}]...)
+	for _, entity := range w.Entities {
+		related = append(related, p.recall.found[subject{entity, group}])
+		ties = append(ties, p.recall.found[subject{entity, tiesGroup}])
 	}
-	slices.SortFunc(positions, func(a, b event.Position) int { return b.Compare(a) })
-	return positions
+	return related, ties
 }
 
 // behind reports whether a span comes before the stretch of its own term, or its term has none and a later one has.
@@ -82,6 +78,7 @@ func (p *Phone) search(it runstore.Item) {
 	entries, _ := r.Open() // what cannot be read is not named
 	omitted := it.Omitted()
 	p.recall.searched[it.Key] = true
+	found := findings{}
 	for i := range entries {
 		e := &entries[i]
 		held := e.Body != nil || e.Essential && it.Parts.Has(run.Essential) || it.Parts.Has(run.Whole)
@@ -89,16 +86,22 @@ func (p *Phone) search(it runstore.Item) {
 			continue
 		}
 		if group := p.groupOf(e.Kind); group >= 0 {
-			p.recall.note(e, group)
+			found.note(e, group)
 		}
 		if slices.Contains(p.cfg.Ties, e.Kind) {
-			p.recall.note(e, tiesGroup)
+			found.note(e, tiesGroup)
 		}
+	}
+	for s, positions := range found {
+		p.recall.found[s] = p.recall.found[s].Union(event.SpansOf(positions...))
 	}
 }
 
-func (r *recall) note(e *event.Entry, group int) {
+// findings is what one search has found.
+type findings map[subject][]event.Span
+
+func (f findings) note(e *event.Entry, group int) {
 	for _, entity := range e.Entities {
-		r.found[subject{entity, group}] = append(r.found[subject{entity, group}], e.Position)
+		f[subject{entity, group}] = append(f[subject{entity, group}], e.Position.Span())
 	}
 }

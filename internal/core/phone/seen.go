@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"math"
 	"slices"
 
 	"lifeboat/internal/format/run"
@@ -31,15 +32,16 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		all = one
 	}
 	named := p.mainStretches(all)
-	recalled := p.recalled(w, named)
+	related, ties := p.recalled(w, named)
 	if len(unseen) > 0 {
 		all = all.Minus(unseen)
 		named = named.Minus(unseen)
 		named = named[max(0, len(named)-event.MaxSeenSpans):]
 	}
-	for _, at := range slices.Concat(w.Basis.Entries, recalled) {
+	for _, at := range w.Basis.Entries {
 		named = naming(named, stretchAt(all, at))
 	}
+	named = namingNewest(namingNewest(named, all, related), all, ties)
 	essential := slices.DeleteFunc(p.mainStretches(held.Essential), named.Covers)
 	if len(essential) == 0 {
 		essential = nil
@@ -70,9 +72,44 @@ func naming(named event.Spans, s event.Span) event.Spans {
 	return named.Union(event.Spans{s})
 }
 
+// namingNewest names the stretches that have the entries in some sets, the newest first, for as long as there is room. An entry
+// that is in no stretch is named with those next to it in its set.
+func namingNewest(named, stretches event.Spans, sets []event.Spans) event.Spans {
+	for before := (event.Position{Term: math.MaxUint64}); len(named) < event.MaxSeenSpans; {
+		var newest event.Span
+		for _, set := range sets {
+			if s, ok := lastBefore(set, before); ok && newest.Last().Before(s.Last()) {
+				newest = s
+			}
+		}
+		if newest.To == 0 {
+			break
+		}
+		if stretches.Has(newest.Last()) {
+			newest = stretchAt(stretches, newest.Last())
+		} else if below, ok := lastBefore(stretches, newest.Last()); ok && below.Term == newest.Term {
+			newest.From = max(newest.From, below.To+1)
+		}
+		named, before = naming(named, newest), newest.First()
+	}
+	return named
+}
+
+// lastBefore is the last span of the part of a set that comes before a position.
+func lastBefore(set event.Spans, p event.Position) (last event.Span, ok bool) {
+	n, _ := slices.BinarySearchFunc(set, p, func(s event.Span, p event.Position) int { return s.First().Compare(p) })
+	if n == 0 {
+		return last, false
+	}
+	if last = set[n-1]; last.Term == p.Term {
+		last.To = min(last.To, p.Seq-1)
+	}
+	return last, true
+}
+
 // stretchAt is the span of a set that has a position, or failing that the position alone.
 func stretchAt(set event.Spans, at event.Position) event.Span {
-	if i := slices.IndexFunc(set, func(s event.Span) bool { return s.Covers(at.Span()) }); i >= 0 {
+	if i, _ := slices.BinarySearchFunc(set, at, func(s event.Span, at event.Position) int { return s.Last().Compare(at) }); set.Has(at) {
 		return set[i]
 	}
 	return at.Span()

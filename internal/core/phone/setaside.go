@@ -41,17 +41,27 @@ func (p *Phone) verdictOn(w *pending) Verdict {
 
 func (w *pending) wentToReview() bool { return w.reason == wire.ErrHeldForReview.Error() }
 
-// heldIDs names the writes that await review, and those of them that travel apart between phones.
+// heldWrites names the writes that await review, and those of them that travel apart between phones.
+type heldWrites struct {
+	all, large stretch.Ranges
+	roster     int // its length
+}
+
+// heldIDs gives those sets, which the caller must not change.
 func (p *Phone) heldIDs() (all, large stretch.Ranges) {
-	for _, w := range p.outbox.writes.refused() {
-		if p.verdictOn(w) != Held {
-			continue
-		}
-		if all.Add(w.id); w.bodySize >= mesh.LargeBody {
-			large.Add(w.id)
+	o := p.outbox
+	if o.held == nil || o.held.roster != p.roster.Length() {
+		o.held = &heldWrites{roster: p.roster.Length()}
+		for _, w := range o.writes.refused() {
+			if p.verdictOn(w) != Held {
+				continue
+			}
+			if o.held.all.Add(w.id); w.bodySize >= mesh.LargeBody {
+				o.held.large.Add(w.id)
+			}
 		}
 	}
-	return all, large
+	return o.held.all, o.held.large
 }
 
 // offerAgain puts back in line those of the writes that went to review which pass a test.
@@ -78,6 +88,7 @@ func dismissalKey(id event.ID) string { return outboxPrefix + "dismissed " + id.
 func (p *Phone) Dismiss(id event.ID) {
 	if w := p.outbox.byID[id]; w != nil && p.verdictOn(w).Final() {
 		w.dismissed = true
+		p.outbox.noteChange(w)
 		p.store.Put(dismissalKey(id), pack.Record(true))
 	}
 }

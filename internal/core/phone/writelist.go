@@ -65,6 +65,11 @@ func (s *section) count() *tally {
 	return &s.tally
 }
 
+// hasUnrefused needs no tally in the usual case, as that of the newest section is void after each write.
+func (s *section) hasUnrefused() bool {
+	return len(s.writes) > 0 && (s.writes[0].state != event.Refused || s.count().refused < len(s.writes))
+}
+
 func (l *writeList) len() (n int) {
 	for _, s := range l.sections {
 		n += len(s.writes)

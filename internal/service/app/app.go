@@ -143,7 +143,7 @@ func (a *App) start() error {
 func (a *App) adopt(p *phone.Phone) {
 	a.pace.asOf = p.Status().AsOf
 	a.subscription = subscription{}
-	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
+	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}, unfollowed: map[event.ID]bool{}}
 	a.void = p.Roster().Void()
 	a.typed = p.GivenAddresses()
 }
@@ -343,11 +343,8 @@ func (a *App) blindSpells() (spells []roster.BlindSpell) {
 // bootOrder goes by the outbox, since boots are numbered at random and the clock may have been put back between two.
 // A boot whose writes have all left it came before the rest.
 func (a *App) bootOrder() func(boot uint64) int {
-	ranks := sync.OnceValue(func() map[uint64]int {
-		ranks := map[uint64]int{}
-		for i, w := range a.unsaved() {
-			ranks[w.ID.Boot] = i + 1
-		}
+	ranks := sync.OnceValue(func() (ranks map[uint64]int) {
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { ranks = p.BootOrder() })
 		return ranks
 	})
 	return func(boot uint64) int { return ranks()[boot] }

@@ -1,7 +1,6 @@
 package app
 
 import (
-	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -150,11 +149,10 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, alerts [
 	engine := a.host.Status()
 	self := engine.Self.Phone
 	labels := a.labels(engine)
-	maps.Copy(page.States, labels.unsaved)
 	for _, r := range *timeline {
 		page.noteTime(r)
 		page.Signed[r.ID] = r.Signature()
-		state := labels.unsaved[r.ID]
+		state := labels.of(r.ID)
 		switch {
 		case state != "":
 		case r.Position.Seq == 0 && !r.Missing && a.files().IsPost(r.ID, self):

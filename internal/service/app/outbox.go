@@ -1,10 +1,12 @@
 package app
 
 import (
+	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
@@ -18,6 +20,8 @@ type ownWrites struct {
 	lastPicture event.Entity        // that it names, if it is a photo
 	lost        []event.ID          // those that the outbox has lost, and that no chart has
 	described   map[event.ID]Notice // see noticeOf
+	unfollowed  map[event.ID]bool   // those that followOutbox has yet to settle
+	opposed     map[event.ID]bool   // those that a server keeps out, and that are not dismissed; nil until they are first listed
 	followed    int                 // the app's version at the last followOutbox
 }
 
@@ -25,6 +29,11 @@ type ownWrites struct {
 func (a *App) unsaved() (writes []phone.Progress) {
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { writes = p.Unsaved() })
 	return writes
+}
+
+func (a *App) progressOf(id event.ID) (w phone.Progress, unsaved bool) {
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { w, unsaved = p.ProgressOf(id) })
+	return w, unsaved
 }
 
 func (a *App) ownWrite(id event.ID) (e event.Event, ok bool) {
@@ -53,33 +62,80 @@ func (a *App) fileOutbox() {
 			a.chartCache.ListWrite(&e)
 		}
 	}
+	a.ownWrites.opposed = nil
 	a.followOutbox()
+}
+
+// noteOutboxChanges asks the engine which writes have changed, so that the others cost nothing.
+func (a *App) noteOutboxChanges() {
+	own := &a.ownWrites
+	var changed []event.ID
+	var all bool
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { changed, all = p.TakeOutboxChanges() })
+	if all || own.opposed == nil {
+		own.opposed = map[event.ID]bool{}
+		for _, w := range a.unsaved() {
+			own.noteChange(w.ID, w)
+		}
+		if a.chartCache != nil {
+			for id := range a.chartCache.Writes() {
+				own.unfollowed[id] = true
+			}
+		}
+		return
+	}
+	for _, id := range changed {
+		w, _ := a.progressOf(id)
+		own.noteChange(id, w)
+	}
+}
+
+// noteChange is given a zero Progress for a write that has left the outbox.
+func (own *ownWrites) noteChange(id event.ID, w phone.Progress) {
+	own.unfollowed[id] = true
+	if delete(own.opposed, id); w.Verdict != phone.Unopposed && !w.Dismissed {
+		own.opposed[id] = true
+	}
 }
 
 // followOutbox takes off the charts the writes that count for nothing, and gives the engine back any that it has lost.
 func (a *App) followOutbox() {
+	a.files() // opening those follows the outbox too
+	a.noteOutboxChanges()
+	own := &a.ownWrites
+	own.lost = nil
+	due := slices.SortedFunc(maps.Keys(own.unfollowed), event.ID.Compare)
+	own.unfollowed = map[event.ID]bool{}
+	for _, id := range due {
+		if !a.followWrite(id) {
+			own.unfollowed[id] = true
+		}
+	}
+	own.followed = a.version
+}
+
+// followWrite reports whether nothing more need be done about a write until the engine says that it has changed.
+func (a *App) followWrite(id event.ID) (settled bool) {
 	files := a.files()
-	inOutbox := map[event.ID]bool{}
-	for _, w := range a.unsaved() {
-		inOutbox[w.ID] = true
-		switch {
-		case w.Verdict.Final():
-			files.WithdrawWrite(w.ID)
-		case w.Unreadable:
-			a.restore(files.CopyOf(w.ID).Event)
-		case files.Writes()[w.ID].Withdrawn: // it has been accepted after all
-			if e, ok := a.ownWrite(w.ID); ok {
-				files.FileWrite(e, now())
-			}
+	w, inOutbox := a.progressOf(id)
+	listed, isListed := files.Writes()[id]
+	switch {
+	case !inOutbox && isListed && !listed.Withdrawn:
+		a.accountFor(id)
+	case w.Verdict.Final() && isListed && !listed.Withdrawn:
+		files.WithdrawWrite(id)
+	case !inOutbox || w.Verdict.Final():
+		return true
+	case w.Unreadable:
+		a.restore(files.CopyOf(id).Event)
+	case listed.Withdrawn: // it has been accepted after all
+		if e, ok := a.ownWrite(id); ok {
+			files.FileWrite(e, now())
 		}
+	default:
+		return true
 	}
-	a.ownWrites.lost = nil
-	for id, w := range files.Writes() {
-		if !inOutbox[id] && !w.Withdrawn {
-			a.accountFor(id)
-		}
-	}
-	a.ownWrites.followed = a.version
+	return false // any of those can fail, so the next call looks again
 }
 
 // accountFor settles a listed write that is not in the outbox.
@@ -101,28 +157,34 @@ func (a *App) restore(e event.Event) {
 
 // labels gives the states that the screens show for the phone's own writes.
 type labels struct {
-	unsaved  map[event.ID]event.State
-	pictures map[event.Entity]event.State // those that are not safe; empty for one that is lost
+	app    *App
+	engine phone.Status
+	shared stretch.Ranges
 }
 
-func (a *App) labels(engine phone.Status) labels {
-	l := labels{unsaved: map[event.ID]event.State{}, pictures: map[event.Entity]event.State{}}
-	shared := a.shared(engine)
-	for _, w := range a.unsaved() {
-		l.unsaved[w.ID] = shownState(w, engine, shared)
+func (a *App) labels(engine phone.Status) labels { return labels{a, engine, a.shared(engine)} }
+
+// of is empty for a write that is not in the outbox.
+func (l labels) of(id event.ID) event.State {
+	if id.Phone != l.app.ownWrites.self {
+		return ""
 	}
-	for id, w := range a.files().Writes() {
-		if w.Entities[0].Type == pictureType && (l.unsaved[id] != "" || !a.saved(id, event.Position{})) {
-			l.pictures[w.Entities[0]] = l.unsaved[id]
-		}
+	if w, unsaved := l.app.progressOf(id); unsaved {
+		return shownState(w, l.engine, l.shared)
 	}
-	return l
+	return ""
 }
 
-// withPicture gives a photo whose record is safe the state of its picture, which may wait long for room.
+// withPicture gives a photo whose record is safe the state of its picture, which may wait long for room. That is empty if the
+// picture is lost.
 func (l labels) withPicture(state event.State, picture event.Entity) event.State {
-	if its, unsafe := l.pictures[picture]; unsafe && (state == event.Safe || state == event.Copied || state == onTooFew) {
-		return its
+	if state != event.Safe && state != event.Copied && state != onTooFew {
+		return state
+	}
+	for _, id := range l.app.files().WritesOn(picture) {
+		if !l.app.saved(id, event.Position{}) {
+			return l.of(id)
+		}
 	}
 	return state
 }

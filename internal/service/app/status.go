@@ -81,7 +81,8 @@ func (a *App) status() Status {
 	}
 	s.Inbox += len(a.ownWrites.lost)
 	if engine.SetAside > 0 {
-		s.Inbox += len(a.refusals())
+		a.noteOutboxChanges()
+		s.Inbox += len(a.ownWrites.opposed)
 	}
 	return s
 }

@@ -28,10 +28,7 @@ func (a *App) unsentCharts() map[event.Entity]bool {
 
 // unsent gives the outbox's writes on one entity.
 func (a *App) unsent(entity event.Entity) (entries []event.Entry) {
-	for id, w := range a.files().Writes() {
-		if !slices.Contains(w.Entities, entity) {
-			continue
-		}
+	for _, id := range a.files().WritesOn(entity) {
 		if e, ok := a.ownWrite(id); ok {
 			entries = append(entries, event.Entry{Event: e})
 		}

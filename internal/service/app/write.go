@@ -51,6 +51,7 @@ func (a *App) fileWritten(written []event.Event) (last event.ID) {
 		if last = e.ID; e.Entities != nil {
 			a.saving.abandon() // it began without knowing that these charts are needed
 			a.files().FileWrite(a.pictures.forCache(e), now())
+			a.ownWrites.unfollowed[e.ID] = true // it may have left the outbox already
 			a.saving.unsaved = true
 		}
 	}

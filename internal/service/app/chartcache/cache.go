@@ -30,6 +30,7 @@ type Cache struct {
 
 	shortcuts Shortcuts
 
+	writesOn    map[event.Entity][]event.ID // see WritesOn; nil until it is first wanted
 	inventories map[event.Entity]*inventory
 	failures    map[event.Entity]failure
 	claims      map[event.Entity]claim

@@ -20,16 +20,46 @@ type Write struct {
 // Writes gives that list. It is to be read and not changed.
 func (c *Cache) Writes() map[event.ID]Write { return c.read.Writes }
 
+// WritesOn is the listed writes that name an entity. It is to be read and not kept.
+func (c *Cache) WritesOn(entity event.Entity) []event.ID {
+	if c.writesOn == nil {
+		c.writesOn = map[event.Entity][]event.ID{}
+		for id := range c.read.Writes {
+			c.indexWrite(id)
+		}
+	}
+	return c.writesOn[entity]
+}
+
+func (c *Cache) indexWrite(id event.ID) {
+	for _, entity := range c.read.Writes[id].Entities {
+		c.writesOn[entity] = append(c.writesOn[entity], id)
+	}
+}
+
 // ListWrite adds a write to the list, without filing it.
 func (c *Cache) ListWrite(e *event.Event) {
 	if c.read.Writes == nil {
 		c.read.Writes = map[event.ID]Write{}
 	}
+	_, listed := c.read.Writes[e.ID]
 	c.read.Writes[e.ID] = Write{Entities: slices.Clone(e.Entities), Time: e.Time}
+	if !listed && c.writesOn != nil {
+		c.indexWrite(e.ID)
+	}
 }
 
 // UnlistWrite takes a write off the list, since it is safe.
-func (c *Cache) UnlistWrite(id event.ID) { delete(c.read.Writes, id) }
+func (c *Cache) UnlistWrite(id event.ID) {
+	for _, entity := range c.read.Writes[id].Entities {
+		if left := slices.DeleteFunc(c.writesOn[entity], func(other event.ID) bool { return other == id }); len(left) > 0 {
+			c.writesOn[entity] = left
+		} else {
+			delete(c.writesOn, entity)
+		}
+	}
+	delete(c.read.Writes, id)
+}
 
 // FileWrite files a new write.
 func (c *Cache) FileWrite(e event.Event, now int64) {
