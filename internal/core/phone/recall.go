@@ -11,10 +11,11 @@ import (
 // A recall finds the old entries that a write should claim to have seen, for a host that has no chart on a screen to go
 // by, such as the command line. It reads each old index once in a boot.
 type recall struct {
-	searched   map[string]bool // by the item's key
-	found      map[subject]event.Spans
-	namedLarge map[string][]namedLarge // by the item's key
-	synced     event.Spans             // the positions that the phone had in an index when its last sync ended
+	searched map[string]bool // by the item's key
+	found    map[subject]event.Spans
+	large    largeIndex
+	shelf    *shelf
+	synced   event.Spans // the positions that the phone had in an index when its last sync ended
 	// syncedTo is how far the sync of some time took it. It is worked out when a hub first names saved records.
 	syncedTo event.Position
 	syncedAt int64
@@ -42,7 +43,7 @@ func (p *Phone) recalled(w event.Write, named event.Spans) (related, ties []even
 		return nil, nil
 	}
 	for _, it := range p.runStore.Items() {
-		if p.recall.searched[it.Key] || it.Parts&(run.Essential|run.Sliced) == 0 || named.Covers(it.Span) {
+		if it.Parts&(run.Essential|run.Sliced) == 0 || named.Covers(it.Span) || p.recall.searched[it.Key] {
 			continue
 		}
 		if behind(named, it.Span) || p.recall.synced.Covers(it.Span) {

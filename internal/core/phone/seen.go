@@ -3,6 +3,7 @@ package phone
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
@@ -15,23 +16,14 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		return seenOnScreen(w.Basis)
 	}
 	charts := slices.Concat(w.Entities, w.Basis.Charts)
-	large, unseen := p.unheldLarge(charts)
-	held := p.runStore.Holdings()
-	if len(large) > 0 {
-		held.Whole = held.Whole.Union(large)
+	shelf := p.shelf()
+	unseen := p.unheldLarge(shelf, charts)
+	all, named := shelf.whole, shelf.mainWhole
+	if sliced := p.slicedOfAll(charts); len(sliced) > 0 {
+		all = all.Union(sliced)
+		named = p.mainStretches(all)
 	}
-	var all event.Spans
-	for i, entity := range charts {
-		one := held.Whole
-		if since, ok := p.charts.since[hashOf(entity)]; ok {
-			one = one.Union(from(held.Sliced, since))
-		}
-		if i > 0 {
-			one = one.Intersect(all)
-		}
-		all = one
-	}
-	named := p.mainStretches(all)
+	named = slices.Clone(named)
 	related, ties := p.recalled(w, named)
 	if len(unseen) > 0 {
 		all = all.Minus(unseen)
@@ -42,11 +34,26 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		named = naming(named, stretchAt(all, at))
 	}
 	named = namingNewest(namingNewest(named, all, related), all, ties)
-	essential := slices.DeleteFunc(p.mainStretches(held.Essential), named.Covers)
+	essential := slices.DeleteFunc(slices.Clone(shelf.mainEssential), named.Covers)
 	if len(essential) == 0 {
 		essential = nil
 	}
 	return event.Seen{All: named, Essential: essential}
+}
+
+// slicedOfAll is the positions at which the phone's slices have whatever there is of every one of some charts.
+func (p *Phone) slicedOfAll(charts []event.Entity) event.Spans {
+	var since event.Position
+	for _, entity := range charts {
+		its, kept := p.charts.since[hashOf(entity)]
+		if !kept {
+			return nil
+		}
+		if since.Before(its) {
+			since = its
+		}
+	}
+	return from(p.runStore.Holdings().Sliced, since)
 }
 
 // seenOnScreen is the Seen of a write that was made from a chart. A phone can hold entries that it has not put on the
@@ -160,7 +167,12 @@ func (p *Phone) mainStretch(ofTerm event.Spans) (longest event.Span, ok bool) {
 
 func (p *Phone) hasPageIn(s event.Span) bool {
 	for piece := range (event.Spans{s}).ByPage() {
-		for _, it := range p.runStore.InPage(piece.Page()) {
+		items := p.runStore.InPage(piece.Page())
+		first := sort.Search(len(items), func(i int) bool { return items[i].Span.From >= piece.From })
+		for _, it := range items[first:] {
+			if it.Span.From > piece.To {
+				break
+			}
 			if it.Parts.Has(run.Paged) && s.Covers(it.Span) {
 				return true
 			}
