@@ -1,6 +1,7 @@
 package serverhost
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,9 +25,10 @@ const (
 // A committer is the group commit. It holds sends back until a sync that began after them has succeeded, and
 // gathers the next group while that sync runs.
 type committer struct {
-	store store.Store
-	log   *slog.Logger
-	due   wake.Signal
+	store   store.Store
+	reserve *reserve
+	log     *slog.Logger
+	due     wake.Signal
 
 	mu         sync.Mutex
 	deliveries []delivery
@@ -37,8 +39,8 @@ type committer struct {
 	slowestAt  time.Time
 }
 
-func newCommitter(st store.Store, log *slog.Logger) *committer {
-	return &committer{store: st, log: log, due: wake.New()}
+func newCommitter(st store.Store, r *reserve, log *slog.Logger) *committer {
+	return &committer{store: st, reserve: r, log: log, due: wake.New()}
 }
 
 // add asks for a sync, after which the deliveries are sent and each barrier is told how it went.
@@ -50,14 +52,14 @@ func (c *committer) add(deliveries []delivery, barriers []chan error) {
 	c.due.Raise()
 }
 
-// failure is an ErrDiskFull while the last sync failed, or the present one has hung.
+// failure is an ErrDiskFull while the last sync failed, the present one has hung, or the reserve is spent.
 func (c *committer) failure() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.began.IsZero() && time.Since(c.began) > hungAfter {
 		return errHung(c.began)
 	}
-	return c.failed
+	return cmp.Or(c.failed, c.reserve.failure())
 }
 
 func (c *committer) stalled() bool {
@@ -96,8 +98,11 @@ func (c *committer) commit() error {
 	c.began = time.Now()
 	c.mu.Unlock()
 
-	err := c.note(c.store.Sync())
-	if err == nil {
+	err := c.store.Sync()
+	if err != nil && c.reserve.spend() {
+		err = c.store.Sync()
+	}
+	if err = c.note(err); err == nil {
 		deliver(deliveries)
 	} else {
 		for _, p := range deliveries {

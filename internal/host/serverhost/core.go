@@ -3,6 +3,7 @@ package serverhost
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -59,12 +60,14 @@ type hooks struct {
 	turns *turnWatch
 	// turn is as Config.Turn.
 	turn func(work func())
+	// reserve is freed if a sync fails. It may be nil.
+	reserve *reserve
 }
 
 func startCore(s *server.Server, st store.Store, source clock.Source, workers int, h hooks, log *slog.Logger) *core {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
-		clock: source, log: log, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
+		clock: source, log: log, commits: newCommitter(st, h.reserve, log), inputs: make(chan func(*server.Server), inputsAhead),
 		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
 		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
@@ -139,7 +142,7 @@ func (c *core) await(ctx context.Context, f func(*server.Server)) error {
 
 // do is peek, and then waits until all that f saw or did is durable.
 func (c *core) do(ctx context.Context, f func(*server.Server)) error {
-	if err := c.commits.failure(); err != nil {
+	if err := c.commits.failure(); err != nil && !(onlyReading(ctx) && errors.Is(err, errReserveSpent)) {
 		return err
 	}
 	barrier := make(chan error, 1)

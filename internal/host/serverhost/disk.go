@@ -13,11 +13,12 @@ import (
 // leaving the one that it was in.
 type watchedStore struct {
 	store.Store
-	began  atomic.Pointer[time.Time] // of the sync under way, if there is one
-	failed atomic.Pointer[error]
-	reads  readFailures
-	syncs  syncTimes
-	queued atomic.Int64 // the bytes that have been put and not synced
+	began   atomic.Pointer[time.Time] // of the sync under way, if there is one
+	failed  atomic.Pointer[error]
+	reserve *reserve
+	reads   readFailures
+	syncs   syncTimes
+	queued  atomic.Int64 // the bytes that have been put and not synced
 }
 
 // mostQueued is how many bytes may wait in memory for the disk before the server stops asking phones for more.
@@ -52,7 +53,7 @@ func (s *watchedStore) Sync() error {
 	return err
 }
 
-// failure is an ErrDiskFull while the last sync failed, or the present one has hung.
+// failure is an ErrDiskFull while the last sync failed, the present one has hung, or the reserve is spent.
 func (s *watchedStore) failure() error { return s.failureAfter(hungAfter) }
 
 func (s *watchedStore) failureAfter(patience time.Duration) error {
@@ -62,7 +63,7 @@ func (s *watchedStore) failureAfter(patience time.Duration) error {
 	if err := s.failed.Load(); err != nil && *err != nil {
 		return fmt.Errorf("%w: %w", ErrDiskFull, *err)
 	}
-	return nil
+	return s.reserve.failure()
 }
 
 func errHung(since time.Time) error {

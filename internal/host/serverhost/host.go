@@ -192,7 +192,7 @@ func Open(cfg Config) (*Host, error) {
 
 // useDisk makes the parts of the host that need the folder's key, and then lets in everything that waits for them.
 func (h *Host) useDisk() {
-	h.store = &watchedStore{Store: h.folder.Store}
+	h.store = &watchedStore{Store: h.folder.Store, reserve: h.openReserve()}
 	if h.cfg.WrapStore != nil {
 		h.store.Store = h.cfg.WrapStore(h.folder.Store)
 	}
@@ -242,6 +242,7 @@ func (h *Host) runUnlocked(ctx context.Context) error {
 	var watcher sync.WaitGroup
 	watcher.Go(func() { h.mindKey(watching) })
 	watcher.Go(func() { h.sampleDaily(watching) })
+	watcher.Go(func() { h.keepReserve(watching) })
 	err := h.takeRoles(ctx, startCopy)
 	stopWatching()
 	watcher.Wait()

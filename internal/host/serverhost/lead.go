@@ -37,7 +37,7 @@ func (h *Host) lead(ctx context.Context, stranded bool) error {
 	if h.cfg.Opened != nil {
 		h.cfg.Opened(s)
 	}
-	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn}
+	ties := hooks{hasPeers: h.hasPeers, drained: h.noteRevocations, turns: turns, turn: h.cfg.Turn, reserve: h.store.reserve}
 	c := startCore(s, h.store, h.cfg.Clock, h.cfg.Workers, ties, h.cfg.Log)
 	h.setRole(role{core: c})
 	defer c.stop()

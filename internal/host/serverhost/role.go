@@ -116,7 +116,7 @@ func (h *Host) awaitRole(ctx context.Context, wanted func(role) bool) (role, err
 		if wanted(current) {
 			return current, nil
 		}
-		if err := h.store.failure(); err != nil && current == (role{}) {
+		if err := h.store.failure(); err != nil && current == (role{}) && !errors.Is(err, errReserveSpent) {
 			return role{}, err // it will take no role until the disk works
 		}
 		select {

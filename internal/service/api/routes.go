@@ -2,9 +2,11 @@ package api
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/audit"
@@ -127,7 +129,7 @@ func (a *api) table() []route {
 		{"POST /piece-checks", token.Operator, audit.Nothing, ownTimeLimit, a.lanes.exports.Guard(a.checkPieces)},
 		{"POST /archive-checks", token.Operator, audit.Nothing, ownTimeLimit, a.lanes.exports.Guard(a.checkArchive)},
 		{"POST /handovers", token.Operator, audit.Changes, ownTimeLimit, a.receive},
-		{"POST /session", anyone, audit.Itself, none, a.signIn},
+		{"POST /session", anyone, audit.Itself, none, despiteFullDisk(a.signIn)},
 		{"DELETE /session", anyone, audit.Nothing, none, a.signOut},
 		{"GET /openapi.yaml", anyone, audit.Nothing, none, describe},
 	}
@@ -165,7 +167,23 @@ func (a *api) guarded(row route) reply.Handler {
 	if row.exempt&ownTimeLimit == 0 {
 		handler = bound.Work(longestWork, handler)
 	}
-	return a.require(row.role, row.exempt, handler)
+	handler = a.require(row.role, row.exempt, handler)
+	if row.onlyReads() {
+		handler = despiteFullDisk(handler)
+	}
+	return handler
+}
+
+// onlyReads leaves out the routes that say how the server is, since they must tell of a full disk.
+func (row route) onlyReads() bool {
+	return row.exempt&whileLocked == 0 && (row.role == token.Read || row.role == token.Operator && strings.HasPrefix(row.pattern, "GET "))
+}
+
+// despiteFullDisk has a handler answered while the server's disk is full.
+func despiteFullDisk(handler reply.Handler) reply.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		return handler(w, r.WithContext(serverhost.OnlyReading(r.Context())))
+	}
 }
 
 func compressed(handler http.Handler) reply.Handler { return served(gzhttp.GzipHandler(handler)) }

@@ -11,6 +11,8 @@ import (
 	"os"
 
 	"github.com/klauspost/compress/zstd"
+
+	"lifeboat/internal/storage/durable"
 )
 
 // A Spool is a compressed temporary file. Its key is only in memory, so it leaves nothing readable behind.
@@ -21,8 +23,16 @@ type Spool struct {
 	named bool // the system would not delete the file while it is open
 }
 
-// New makes an empty spool in a folder.
+// nearlyFull is the free bytes below which a folder's disk is spared. A full one's last room is kept for the access log.
+const nearlyFull = 256 << 20
+
+// New makes an empty spool in a folder, or in the system's temporary one if only that has room to spare.
 func New(dir string) (*Spool, error) {
+	if free, total := durable.Space(dir); total > 0 && free < nearlyFull {
+		if elsewhere, _ := durable.Space(os.TempDir()); elsewhere >= nearlyFull {
+			dir = os.TempDir()
+		}
+	}
 	key := make([]byte, 32)
 	_, _ = rand.Read(key) // it never fails
 	block, err := aes.NewCipher(key)
