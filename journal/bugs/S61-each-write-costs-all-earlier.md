@@ -6,7 +6,7 @@
 
 **Cause.** The app listed its whole outbox for each fold, each turn and each chart on the screen. `recall.of` copied and sorted every earlier position at each write.
 
-**Fix.** The engine tells the app which writes have changed, and answers for one write or one boot at a time. A chart gives the states of its own lines only.
+**Fix.** The engine tells the app which writes have changed, and answers for one write or one boot at a time. A chart gives the states of its own records only.
 `phone run` keeps old positions as stretches, and reads from the newest until a write has no room to name more. A phone's list of its writes that await review is kept, too.
 
 An app's tenth thousand now costs 2.6 CPU-s, against 1.7 for its first. The rest of that rise is from folding charts that are ten times as long, and from the index of the cache.

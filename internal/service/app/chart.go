@@ -145,10 +145,15 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, alerts [
 	page.Signed = map[event.ID]phrase.Phrase{}
 	doubt := record.Doubt{UncheckedUntil: record.UncheckedUntil(alerts), CutReferral: record.HasCutReferral(alerts), CautionsOnly: q.onPaper}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline, doubt)
-	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
 	self := engine.Self.Phone
 	labels := a.labels(engine)
+	for _, r := range (*timeline)[:page.Earlier] { // a printed chart counts these too
+		if state := labels.of(r.ID); state != "" {
+			page.States[r.ID] = state
+		}
+	}
+	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	for _, r := range *timeline {
 		page.noteTime(r)
 		page.Signed[r.ID] = r.Signature()
