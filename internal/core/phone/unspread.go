@@ -86,7 +86,7 @@ func (s spreading) SavedLately() (saved event.Spans) {
 	since := time.UnixMilli(s.p.state.AsOf).Add(-24 * time.Hour).Unix()
 	for _, it := range s.p.runStore.Items() {
 		if it.Time >= since && it.Parts.Has(run.Whole) && !it.IsLarge() {
-			saved = saved.Union(event.Spans{it.Span})
+			saved = saved.Extend(it.Span) // the items are in order
 		}
 	}
 	return saved

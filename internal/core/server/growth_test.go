@@ -148,3 +148,21 @@ func TestADoseCostsAProgramTheSameOnAnyChart(t *testing.T) {
 		t.Errorf("it takes %d bytes on a new chart, and %d after %d doses", short, long, earlier)
 	}
 }
+
+func TestAWriteCostsAProgramTheSameHoweverManyPhotosAreWaiting(t *testing.T) {
+	cost := func(photos int) uint64 {
+		s := newSite(t, server.Config{}, slices.Repeat([]phone.Config{{Budget: 400_000, Recalls: clinic.RelatedKinds}}, 4)...)
+		for range photos {
+			s.photograph(1)
+			must(s.phones[0].Write(s.now, noteBy(`{"text":"seen"}`)))
+		}
+		s.syncAll()
+		if waiting := s.waiting()["photo"]; waiting < photos-10 {
+			t.Fatalf("only %d of %d photos are waiting", waiting, photos)
+		}
+		return leastAllocated(func() { must(s.phones[0].Write(s.now, clinical("note", `{}`, event.Entity{Type: "patient", Key: "new"}))) })
+	}
+	if few, many := cost(15), cost(150); many > few*3/2 {
+		t.Errorf("it takes %d bytes with 15, and %d with 150", few, many)
+	}
+}

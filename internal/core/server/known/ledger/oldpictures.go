@@ -20,15 +20,16 @@ var errNoDigest = errors.New("no page has the digest of a missing picture")
 func (s *decodedPage) oldPictures() event.Spans { return s.pictures.Minus(s.detached) }
 
 // Digested is the old pictures that are missing, and whose digests are in stored pages.
-func (l *Ledger) Digested() (set event.Spans) {
+func (l *Ledger) Digested() event.Spans {
+	var digested []event.Span
 	for _, page := range l.Pictures().Lacked.Pages() {
 		s := l.decodedPages[page]
 		lacked := s.oldPictures().Minus(s.held)
 		for _, it := range s.items {
-			set = set.Union(it.Omitted().Intersect(lacked))
+			digested = append(digested, it.Omitted().Intersect(lacked)...)
 		}
 	}
-	return set
+	return event.SpansOf(digested...)
 }
 
 // HasOldPictures reports whether any of some positions is that of one.

@@ -76,10 +76,11 @@ func (f *Fetcher) Has(page event.Span, level run.Parts) event.Spans {
 	if !level.Has(run.Whole) || level != planner.LargeLevel && !anyApart {
 		return has
 	}
-	omitted := bare
+	var leftOut []event.Span
 	for _, it := range runs.InPage(page) {
-		omitted = omitted.Union(it.Omitted())
+		leftOut = append(leftOut, it.Omitted()...)
 	}
+	omitted := bare.Union(event.SpansOf(leftOut...))
 	if level == planner.LargeLevel {
 		large := omitted.Union(f.codedLarge.Within(page).Intersect(f.History.Extent))
 		return event.Spans{page}.Minus(large.Minus(has))
