@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -331,7 +332,12 @@ func (o *outbox) stamped() event.Spans { return o.writes.positions() }
 
 // Outbox reads the phone's writes that are not yet safe, oldest first. It leaves out any that the disk cannot give, which
 // UnreadableWrites then counts.
-func (p *Phone) Outbox() []Pending { return p.readPending(slices.Collect(p.outbox.writes.all())) }
+func (p *Phone) Outbox() []Pending { return slices.Collect(p.OutboxInTurn()) }
+
+// OutboxInTurn is Outbox, but reads each write only when it is wanted.
+func (p *Phone) OutboxInTurn() iter.Seq[Pending] {
+	return p.readPending(slices.Collect(p.outbox.writes.all()))
+}
 
 // OutboxStates says how far each write of the outbox has got. It reads nothing from the disk.
 func (p *Phone) OutboxStates() map[event.ID]event.State {
@@ -346,14 +352,14 @@ func (p *Phone) OutboxStates() map[event.ID]event.State {
 func (p *Phone) OwnWrite(id event.ID) (event.Event, bool) { return p.outbox.eventOf(id) }
 
 // Refused is the part of the Outbox that a server has set aside.
-func (p *Phone) Refused() []Pending { return p.readPending(p.outbox.writes.refused()) }
+func (p *Phone) Refused() []Pending { return slices.Collect(p.readPending(p.outbox.writes.refused())) }
 
-func (p *Phone) readPending(writes []*pending) []Pending {
-	out := make([]Pending, 0, len(writes))
-	for _, w := range writes {
-		if e, ok := p.readWrite(w); ok {
-			out = append(out, Pending{Event: e, Progress: p.progressOf(w)})
+func (p *Phone) readPending(writes []*pending) iter.Seq[Pending] {
+	return func(yield func(Pending) bool) {
+		for _, w := range writes {
+			if e, ok := p.readWrite(w); ok && !yield(Pending{Event: e, Progress: p.progressOf(w)}) {
+				return
+			}
 		}
 	}
-	return out
 }

@@ -15,9 +15,9 @@ import (
 
 // Limits on one write.
 const (
-	MaxBody      = 2 << 20 // bytes of JSON, but see MaxPicture
-	MaxLine      = MaxPicture + 64<<10
-	MaxName      = 256 // bytes in a type, key, kind or form token
+	MaxBody      = 2 << 20              // bytes of JSON, but see MaxPicture
+	MaxLine      = MaxPicture + 128<<10 // room for the longest names, with every byte of them escaped
+	MaxName      = 256                  // bytes in a type, key, kind or form token
 	MaxEntities  = 32
 	MaxSeenSpans = 16 // in each of Seen's two sets
 )

@@ -94,7 +94,7 @@ func (s *sealer) putHistory(p *phone.Phone) (unreadable int) {
 func (s *sealer) putOutbox(p *phone.Phone) {
 	var writes []event.Event
 	size := 0
-	for _, w := range p.Outbox() {
+	for w := range p.OutboxInTurn() {
 		if w.Verdict.Final() {
 			continue
 		}

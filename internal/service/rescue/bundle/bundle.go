@@ -127,7 +127,7 @@ func Of(p *phone.Phone) Bundle {
 			b.Damage = append(b.Damage, fmt.Sprintf("%d writes that it carries for another phone: %v", it.IDs.Len(), err))
 		}
 	}
-	for _, w := range p.Outbox() {
+	for w := range p.OutboxInTurn() {
 		if w.Verdict.Final() {
 			b.Aside = append(b.Aside, w.Event.ID)
 		} else {

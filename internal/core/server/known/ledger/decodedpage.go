@@ -28,6 +28,8 @@ type decodedPage struct {
 	supplement *file     // the bodies that came after the base was written, in the same groups; nil if none did
 	entries    []event.Entry
 	refused    bool // the file cache would not take it
+	// For each entry that this server stamped, a bit for each of its entities; see chartBit.
+	stampedAmong []uint64
 	// For each entry that this server stamped, the hash of its entity or severalCharts. It is quicker to search than the entries.
 	stampedOn    []uint32
 	stampedBytes int // of those entries' bodies and names
@@ -98,5 +100,8 @@ func (s *decodedPage) files() []*file {
 
 // mayName is false if the ith entry in memory is known to name no entity with a hash.
 func (s *decodedPage) mayName(i int, hash uint32) bool {
-	return i >= len(s.stampedOn) || s.stampedOn[i] == hash || s.stampedOn[i] == severalCharts
+	return i >= len(s.stampedOn) || s.stampedOn[i] == hash || s.stampedOn[i] == severalCharts && s.stampedAmong[i]&chartBit(hash) != 0
 }
+
+// chartBit lets a search pass over most of the entries that are on several charts, without hashing their names.
+func chartBit(hash uint32) uint64 { return 1 << (hash % 64) }

@@ -69,11 +69,11 @@ func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, madeSince i
 	}
 	l.noteOvertaken(&entry)
 	l.noteFence(&entry, madeSince)
-	on := severalCharts
+	on, among := severalCharts, uint64(0)
 	for i, entity := range e.Entities {
 		chart := l.countOn(entity, page)
 		entry.Counts[i] = chart.count
-		if len(e.Entities) == 1 {
+		if among |= chartBit(chart.tag.Name); len(e.Entities) == 1 {
 			on = chart.tag.Name
 		}
 	}
@@ -89,7 +89,7 @@ func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, madeSince i
 	t.hash.Write(t.scratch)
 	t.hash.Sum(s.fingerprint[:0])
 	s.entries = append(s.entries, entry)
-	s.stampedOn = append(s.stampedOn, on)
+	s.stampedOn, s.stampedAmong = append(s.stampedOn, on), append(s.stampedAmong, among)
 	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
 	s.essential = s.known
 	l.noteBody(s, &entry)
