@@ -18,9 +18,10 @@ That is four million visits in each round, on the loop that stamps. It was over 
 | --- | --- | --- | --- | --- |
 | 98 s | 149 s | 186 s | 384 s; 65 s | 969 MiB |
 
-Late in that rebuild, two thirds of the CPU went on compressing parts of pages afresh, for keepers with no room for a whole one. That is only slow, and was left.
+Late in that rebuild, two thirds of the CPU went on compressing parts of pages afresh, for keepers with no room for a whole one.
 The memory is within 1 GiB by little. With all 12 million events and ordinary budgets, an earlier build took 1,043 MiB.
 
 **Wrong guess.** Two earlier runs had also given up on a phone, after 65,536 and 1.6 million writes, and were put down to the machine's load. They had no profile, so whether they met this is not known.
 
-`TestAPageIsCompressedOnlyOnceMoreForKeepersWithNoRoomForAllOfIt` counts that compressing, and is expected to fail: each entry is done three times over. It measures neither time nor memory.
+**Parts of pages are now shared.** Each keeper had been sent as much of a page as it had room for, so no two parts were alike. A keeper with no room for the page is now sent one block of 4,096 entries at a time, and a round compresses each block once.
+`TestAPageIsCompressedOnlyOnceMoreForKeepersWithNoRoomForAllOfIt` counts that work: each entry was done three times over, and is now done once. It measures neither time nor memory, and the drill was not run again. Such a keeper needs up to four rounds for what took one.

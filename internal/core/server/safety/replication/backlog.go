@@ -7,6 +7,7 @@ import (
 	"lifeboat/internal/core/server/air/delivery"
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/known/history"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/model/event"
 )
 
@@ -17,6 +18,8 @@ const (
 	manyUnsafe = 2048
 	// A backlog in many pieces takes long to count, so it sits out a round of copies for each so many.
 	spansPerRound = 500
+	// A keeper with no room for a whole page is sent it in blocks of so many entries, which other such keepers share.
+	blockEntries = 4096
 )
 
 // NoteBacklog puts off the copies of one phone's writes, if they are many and the channel has other work.
@@ -66,10 +69,35 @@ func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
 		if roomy[page] {
 			delete(roomy, page) // this keeper is one of those with room, and is about to have less
 		}
-		return r.sendCopies(made, c, delivery.Bulk, lacked.Within(page), c.Client.Space.Free, round.PhonesFull)
+		part := page
+		if it, stored := r.storedPage(page); stored && !hasRoomFor(c.Client, it) {
+			part = blockOf(lacked[0].First())
+		}
+		return r.sendCopies(made, c, delivery.Bulk, lacked.Within(part), c.Client.Space.Free, round.PhonesFull)
 	})
 	pages.busy = func(c *clients.Session) bool { return !r.lanes.Idle(c, delivery.Bulk) }
 	r.spread(want, pages)
+}
+
+// storedPage is a page as it is stored, unless that is too large to be sent as it is.
+func (r *Replicator) storedPage(page event.Span) (_ runstore.Item, stored bool) {
+	items := r.history.Runs.InPage(page)
+	if i := slices.IndexFunc(items, history.IsPage); i >= 0 && items[i].Size <= largePage {
+		return items[i], true
+	}
+	return runstore.Item{}, false
+}
+
+func hasRoomFor(h *clients.Client, it runstore.Item) bool {
+	return h.Space.Free-h.Space.Owed >= int64(it.Size)+clients.LeastRun
+}
+
+// blockOf is the block of its page that a position is in.
+func blockOf(at event.Position) event.Span {
+	block := at.Page()
+	block.From += (at.Seq - block.From) / blockEntries * blockEntries
+	block.To = min(block.To, block.From+blockEntries-1)
+	return block
 }
 
 // othersTakeWhole reports whether a keeper lacks the room for a page as it is stored, and plenty of fast ones have it.
@@ -79,15 +107,8 @@ func (r *Replicator) spreadBacklog(made delivery.Sources, round Round) {
 // would otherwise visit every other.
 func (r *Replicator) othersTakeWhole(c *clients.Session, page event.Span, roomy map[event.Span]bool) bool {
 	const plenty = 4 * event.SafeCopies
-	items := r.history.Runs.InPage(page)
-	i := slices.IndexFunc(items, history.IsPage)
-	if i < 0 || items[i].Size > largePage {
-		return false
-	}
-	hasRoom := func(h *clients.Client) bool {
-		return h.Space.Free-h.Space.Owed >= int64(items[i].Size)+clients.LeastRun
-	}
-	if hasRoom(c.Client) {
+	it, stored := r.storedPage(page)
+	if !stored || hasRoomFor(c.Client, it) {
 		return false
 	}
 	if answer, known := roomy[page]; known {
@@ -95,7 +116,7 @@ func (r *Replicator) othersTakeWhole(c *clients.Session, page event.Span, roomy 
 	}
 	others := 0
 	for other := range r.Keepers {
-		if hasRoom(other.Client) && !other.Client.Slow() && !other.Released.Overlaps(page) {
+		if hasRoomFor(other.Client, it) && !other.Client.Slow() && !other.Released.Overlaps(page) {
 			others++
 		}
 		if others == plenty {

@@ -7,7 +7,6 @@ import (
 	"lifeboat/internal/core/server/known/history/historytest"
 	"lifeboat/internal/format/codec"
 	"lifeboat/internal/format/run"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/storage/store/storetest"
 )
 
@@ -36,5 +35,7 @@ func TestAPageIsCompressedOnlyOnceMoreForKeepersWithNoRoomForAllOfIt(t *testing.
 	if len(c.lanes.Waiting(delivery.Bulk)) == 0 {
 		t.Fatal("no copies were sent")
 	}
-	knownbug.Expect(t, "R13", compressed <= page.Len(), "%d entries were compressed afresh, for a page of %d", compressed, page.Len())
+	if compressed != page.Len() {
+		t.Errorf("%d entries were compressed afresh, for a page of %d", compressed, page.Len())
+	}
 }
