@@ -38,5 +38,5 @@ Our first version only restarted the 1.5 s for which a server listens, at each b
 said `caught-up` with no events, since everyone whom it knew of had retired. The drill's judge did not notice; we saw it in the log. It had no rule for `caught-up`, and saw only the answers to its own questions. It now has a rule, and is told of every change (`TestAFalseCaughtUpIsCaughtHoweverBriefItIs`). The first term now waits up to 20 s for the rest, or until a phone is admitted.
 `TestALongRosterComesInSmallBatchesAndTheFirstTermWaitsForThemAll` has both. If every phone goes away for longer than that in mid-roster, the server is like one that started on an old disk.
 
-The size itself is not fixed. Each retirement lists every earlier term as trusted, so the roster grows as retirements times terms. Listing only the terms since the phone's enrolment would make that linear.
-We left it, because an enrolment that is recorded again after a server's revocation comes later than the phone's first stamps, and those would then go to review.
+Each retirement listed every earlier term as trusted, so the roster grew as retirements times terms. It now lists only the terms since the phone's enrolment, as `TestARetirementListsOnlyTheTermsOfItsPhonesTime` shows.
+We had first left that alone, because an enrolment that is recorded again after a server's revocation comes later than the phone's first stamps, and those would then go to review. So a retirement still lists them all once any server is revoked, or if the phone has an earlier stamp.

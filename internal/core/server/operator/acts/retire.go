@@ -2,6 +2,7 @@ package acts
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lifeboat/internal/core/server/known/clients"
@@ -68,10 +69,22 @@ func (d *Desk) RetirementsEnd(phone event.PhoneID, boots []uint64) roster.Change
 			stamped = stamped.Union(event.Spans{{Term: log.Term, From: 1, To: event.MaxSeq}})
 		}
 	}
-	end := d.revocation(phone, stamped)
+	end := d.revocation(phone, d.sinceEnrolment(phone, stamped))
 	end.Erased = true
 	end.ErasedBoots = boots
 	return end
+}
+
+// sinceEnrolment leaves out of some positions the terms that came before a phone, or the roster would grow as retirements times
+// terms. It leaves out none if a server has been revoked, since the phone may then have had an earlier enrolment.
+func (d *Desk) sinceEnrolment(phone event.PhoneID, stamped event.Spans) event.Spans {
+	h := d.history
+	m, _ := h.Roster.Member(phone)
+	first := slices.IndexFunc(stamped, func(s event.Span) bool { return s.Term >= m.Record.Term })
+	if first < 0 || h.Roster.AnyServerRevoked() || len(h.Ledger.FirstStampedIn(phone, stamped[:first])) > 0 {
+		return stamped
+	}
+	return stamped[first:]
 }
 
 // stayingWithout counts the other enrolments that have a device to keep their copies, be that the original or not.
