@@ -15,6 +15,6 @@ For the queue it is the roster's length and a `ledger.Watch`, which notices a st
 
 `Spans.Minus` and `FromStart` now skip by binary search, so a long set with a short result costs little wherever it is used.
 
-**How it was checked.** A temporary build worked out every kept answer again at each use, and panicked on a difference, or on a set that was out of order. The server's tests passed on it.
+**How it was checked.** A temporary build worked out every kept answer again at each use, and panicked on a difference, or on a set that was out of order. The server's tests and the simulator's passed on it.
 
 **Wrong guess.** The first version kept only the phones that were cleared of intruding. A phone with 1,000 accepted records then cost each status 170 kB, which the new test caught.

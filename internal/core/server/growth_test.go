@@ -160,7 +160,9 @@ func TestAWriteCostsAProgramTheSameHoweverManyPhotosAreWaiting(t *testing.T) {
 		if waiting := s.waiting()["photo"]; waiting < photos-10 {
 			t.Fatalf("only %d of %d photos are waiting", waiting, photos)
 		}
-		return leastAllocated(func() { must(s.phones[0].Write(s.now, clinical("note", `{}`, event.Entity{Type: "patient", Key: "new"}))) })
+		return leastAllocated(func() {
+			must(s.phones[0].Write(s.now, clinical("note", `{}`, event.Entity{Type: "patient", Key: "new"})))
+		})
 	}
 	if few, many := cost(15), cost(150); many > few*3/2 {
 		t.Errorf("it takes %d bytes with 15, and %d with 150", few, many)

@@ -142,7 +142,7 @@ func (c *core) await(ctx context.Context, f func(*server.Server)) error {
 
 // do is peek, and then waits until all that f saw or did is durable.
 func (c *core) do(ctx context.Context, f func(*server.Server)) error {
-	if err := c.commits.failure(); err != nil && !(onlyReading(ctx) && errors.Is(err, errReserveSpent)) {
+	if err := c.commits.failure(); err != nil && (!onlyReading(ctx) || !errors.Is(err, errReserveSpent)) {
 		return err
 	}
 	barrier := make(chan error, 1)
