@@ -105,7 +105,6 @@ type outbox struct {
 // it fails.
 func openOutbox(st store.Store, next event.ID, cfg Config) (*outbox, error) {
 	o := &outbox{store: st, byID: map[event.ID]*pending{}, next: next, cache: newEventCache(cfg.Budget), keepsForms: !cfg.FormsEndWithBoot}
-	o.boots = map[uint64]bootsWrites{}
 	_ = pack.Load(st, lastKey, &o.last) // absent until a write is safe
 	o.released = o.last
 	o.saved = lastSaved{before: o.last.Position, newest: o.last.Position}

@@ -45,6 +45,9 @@ type bootsWrites struct {
 
 // countInBoot adds a write to its boot's, or with a sign of -1 takes it away.
 func (o *outbox) countInBoot(w *pending, sign int) {
+	if o.boots == nil {
+		o.boots = map[uint64]bootsWrites{}
+	}
 	b := o.boots[w.id.Boot]
 	b.count += sign
 	b.newest = max(b.newest, w.number)
