@@ -98,6 +98,8 @@ func (h *Host) copyOnly(ctx context.Context, known *roster.Roster) error {
 		rest(r.mirror)
 		if r.mirror.Status().Online {
 			h.noteContact(*heard.last.Load())
+		} else { // a blank mirror has no roster, and knows of the leader only from a spare that has sent it on
+			r.mirror.Do(func(p *phone.Phone, _ clock.Now) { h.peers.Watch(p.Addresses()...) })
 		}
 		if _, led := h.ledSince(r.mirror, following, time.Now().Add(-silence)); !led && !h.callsIn.wasCalled() {
 			_, moved = h.outrankedBy(peer.Standing{})
