@@ -168,3 +168,24 @@ func TestAWriteCostsAProgramTheSameHoweverManyPhotosAreWaiting(t *testing.T) {
 		t.Errorf("it takes %d bytes with 15, and %d with 150", few, many)
 	}
 }
+
+func TestAReadCopiesNothingForEachRetiredPhone(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	retired := 0
+	costs := func(total int) uint64 {
+		for ; retired < total; retired++ {
+			name := fmt.Sprint("leaver-", retired)
+			leaver := s.join(name)[0]
+			check(t, s.server.Retire(name))
+			s.awaitRetired(leaver.Phone)
+			s.putAway(leaver)
+		}
+		s.restart()
+		s.connect(s.phones[:3]...)
+		s.run(5 * time.Second)
+		return leastAllocated(func() { s.server.Snapshot() })
+	}
+	if few, many := costs(3), costs(30); many > few*3/2 {
+		t.Errorf("a snapshot takes %d bytes with 3, and %d with 30", few, many)
+	}
+}

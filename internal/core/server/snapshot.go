@@ -21,13 +21,18 @@ func (s *Server) Snapshot() *Snapshot {
 }
 
 func (s *Server) absentees() (absent []report.Absentee) {
-	for _, m := range s.roster.Members() {
+	members := s.roster.Members()
+	for i := range members {
+		m := &members[i]
+		if m.Retired && !s.members.clones.Revenant(*m) { // it has erased itself, so there is nothing to find on it
+			continue
+		}
 		h := s.clients.Line(m.Line)
 		if h == nil {
 			_, pages := s.checkpoints.LastContact(m.Line)
-			absent = append(absent, report.Absentee{Member: m, Contact: s.contactBefore(m.Line), Whole: pages})
+			absent = append(absent, report.Absentee{Member: *m, Contact: s.contactBefore(m.Line), Whole: pages})
 		} else if !h.Ready {
-			absent = append(absent, report.Absentee{Member: m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.HandedOver(), Whole: h.Holdings.Whole})
+			absent = append(absent, report.Absentee{Member: *m, Contact: time.UnixMilli(h.Contact).UTC(), Heard: h.HandedOver(), Whole: h.Holdings.Whole})
 		}
 	}
 	return absent

@@ -73,6 +73,7 @@ type History struct {
 	holesDueAt time.Duration
 
 	writtenOffMissing Memo[int]
+	lines             Memo[map[event.PhoneID]roster.Member]
 	writtenOffSum     Memo[event.Hash]
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -43,6 +44,17 @@ func (m *Memo[T]) Get(h *History, work func() T) T {
 		m.past = past
 	}
 	return m.value
+}
+
+// Lines is the roster's members by their lines. The map is never changed, so any goroutine may keep it.
+func (h *History) Lines() map[event.PhoneID]roster.Member {
+	return h.lines.Get(h, func() map[event.PhoneID]roster.Member {
+		lines := make(map[event.PhoneID]roster.Member, h.Roster.Size())
+		for _, m := range h.Roster.Members() {
+			lines[m.Line] = m
+		}
+		return lines
+	})
 }
 
 // WrittenOffSum stands for the written-off positions, where it matters only whether they have changed.

@@ -1,7 +1,6 @@
 package relaying
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/core/server/known/clients"
@@ -65,7 +64,12 @@ func (r *Relay) knows(at event.Position) bool {
 
 // Silences lists the phones that may hold doses which this server lacks. It is told whether the roll call still lacks any phone.
 func (r *Relay) Silences(someUnheard bool) []silence.Silence {
-	expected := slices.DeleteFunc(slices.Clone(r.History.Roster.Members()), func(m roster.Member) bool { return !clients.Expected(m) })
+	var expected []roster.Member
+	for _, m := range r.History.Roster.Members() {
+		if clients.Expected(m) {
+			expected = append(expected, m)
+		}
+	}
 	all := r.table().Silences(expected, r, r.siteNow())
 	if len(all) > mostSilences { // the oldest bear on the fewest orders, so one stands for them all
 		all = append(all[:mostSilences], silence.Silence{Knew: all[mostSilences].Knew, Until: all[mostSilences].Until})

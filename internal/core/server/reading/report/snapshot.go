@@ -77,7 +77,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		writtenOff: h.Roster.WrittenOff(),
 		formerGaps: h.FormerGaps(),
 		digested:   h.Ledger.Digested(),
-		members:    map[event.PhoneID]roster.Member{},
+		members:    h.Lines(),
 		former:     h.Roster.FormerWards(),
 		copied:     h.Roster.FormerCopied(),
 		facts:      h.Roster.AuthorFacts(),
@@ -95,9 +95,6 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.skipped, s.unsentOff = h.Named(), h.Skipped(), h.Roster.UnsentWrittenOff()
-	}
-	for _, m := range h.Roster.Members() {
-		s.members[m.Line] = m
 	}
 	return s
 }
