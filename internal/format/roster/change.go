@@ -89,7 +89,7 @@ type Change struct {
 	Salvaged event.Spans `cbor:"73,keyasint,omitzero"`
 	// Trace lists void entries of which a retiring phone had only the index.
 	Trace *Trace `cbor:"74,keyasint,omitempty"`
-	// Relics are snapshots that outlast the revocation of the server that signed them.
+	// Relics are snapshots and counts that outlast the revocation of the server that signed them.
 	Relics []Relic `cbor:"75,keyasint,omitempty"`
 	// Role says what a phone may do from now on.
 	Role *RoleChange `cbor:"240,keyasint,omitempty"`
@@ -149,6 +149,8 @@ type Change struct {
 	Bounded bool `cbor:"70,keyasint,omitempty"`
 	// Written goes with a Revoke or a Role: the writes that the phone was known to have made, and that were not yet safe.
 	Written stretch.Ranges `cbor:"140,keyasint,omitempty"`
+	// Forbidden goes with a Role: the writes that the phone was known to have made under one that did not allow them.
+	Forbidden stretch.Ranges `cbor:"141,keyasint,omitempty"`
 	// Erased goes with a Revoke that ends a retirement: the phone has handed over all that it had.
 	Erased bool `cbor:"36,keyasint,omitempty"`
 	// ErasedBoots goes with Erased: the latest boots of the device that erased itself, by which a copy of it is told apart.
