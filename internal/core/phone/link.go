@@ -182,7 +182,7 @@ func (p *Phone) onChallenge(now clock.Now, m *wire.Challenge) error {
 	l.serversTerm = m.Term
 	l.lag = now.Mono - l.began
 	proof := wire.Proof{Phone: p.outbox.next.Phone, Boots: p.shownBoots(), Earlier: p.earlierBoots(), Roster: p.roster.Vector(), Mirror: p.mirror}
-	proof.Keys = p.Keys().Fingerprint()
+	proof.Keys, proof.SameDisk = p.Keys().Fingerprint(), p.onServersDisk
 	if p.mirror == nil && p.roster.RescueAddress(proof.Phone).Phone == 0 {
 		proof.RescueAddress = new(p.Consent().Address())
 	}

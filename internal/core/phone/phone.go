@@ -126,8 +126,9 @@ type Phone struct {
 	begun       begun        // of earlier connections
 	sentTo      string       // where a spare last said that the leader is
 
-	siteStanding *wire.SiteStanding // a mirror's
-	pile         []share.Parked     // likewise
+	siteStanding  *wire.SiteStanding // a mirror's
+	onServersDisk bool               // see NoteServersDisk
+	pile          []share.Parked     // likewise
 
 	agreed         *trust.KitCode // see KitAgreed
 	acquaintances  *acquaintances // nil until the first note is made
@@ -179,6 +180,9 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 	}
 	return p, err
 }
+
+// NoteServersDisk says that a mirror's store is on its server's own disk, and would die with that.
+func (p *Phone) NoteServersDisk() { p.onServersDisk = true }
 
 func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	purging := loadPurging(st)

@@ -18,6 +18,7 @@ type client = clients.Client
 
 func (s *Server) mirrorOf(p *wire.Proof) *client {
 	h, dropped := s.clients.AddMirror(p.Mirror.Key)
+	h.SameDisk = p.SameDisk
 	for _, gone := range dropped {
 		s.upkeep.accounts.Forget(gone)
 		s.upkeep.syncer.Forget(gone)

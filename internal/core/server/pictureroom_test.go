@@ -184,3 +184,58 @@ func TestShortSharesAreLengthenedOnceThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverKeepsASavedPictureThoughAMirrorHasIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		leavers int
+		fault   func(*site)
+	}{
+		"all its keepers leave, and the server restarts":         {3, (*site).restart},
+		"its other keepers are away, and the server is replaced": {1, (*site).replace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server.Config{}, make([]phone.Config, 3)...)
+			leavers := slices.Clone(s.phones[:c.leavers])
+			s.takePicture(s.phones[0], 2_000_000)
+			s.expectAllSafe()
+			for range event.SafeCopies {
+				s.enrol(phone.Config{Budget: 300_000})
+			}
+			mirror := s.addMirror()
+			s.syncOften(3)
+			for _, p := range leavers {
+				check(t, s.server.Retire(p.Status().Self.Name))
+			}
+			s.syncOften(3)
+			if copies := s.plainPictures(); copies != event.SafeCopies+1 || len(leavers[0].RunStore().Large()) != 1 {
+				t.Fatalf("the keepers and the mirror should have it, and there are %d copies", copies)
+			}
+			s.phones = slices.Delete(s.phones, c.leavers, event.SafeCopies)
+			c.fault(s)
+			s.connect(s.phones...)
+			s.syncOften(10)
+			if len(mirror.RunStore().Large()) != 1 {
+				t.Fatal("the mirror lacks the picture")
+			}
+			for n, p := range leavers {
+				if len(p.RunStore().Large()) != 1 {
+					t.Errorf("leaver %d has erased it, and %d copies are left", n, s.plainPictures())
+				}
+			}
+		})
+	}
+}
+
+func TestACopyOnTheServersOwnDiskKeepsNoPictureInThePhonesPlace(t *testing.T) {
+	s := crowdedSite(t)
+	n := slices.IndexFunc(s.phones, func(p *phone.Phone) bool { return len(p.Unsaved()) > 0 })
+	author, copied := s.phones[n], must(phone.OpenMirror(memstore.New(), s.cfg.Identity, s.random))
+	copied.NoteServersDisk()
+	s.phones = append(s.phones, copied)
+	s.connect(copied)
+	check(t, s.server.Retire(fmt.Sprint("phone-", n)))
+	s.syncOften(10)
+	if x := s.server.Exposure().Large; x.Elsewhere > 0 || x.Waiting == 0 || len(author.Unsaved()) == 0 || author.Unsaved()[0].Elsewhere {
+		t.Errorf("the room is %+v, and their author has %+v", x, author.Unsaved())
+	}
+}

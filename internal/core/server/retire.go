@@ -16,8 +16,7 @@ func (s *Server) releaseLeavers() {
 	if !s.members.retirements.Due(s.now.Mono) {
 		return
 	}
-	elsewhere := s.upkeep.large.Elsewhere()
-	excused := s.roster.Archived().Union(s.roster.Salvaged()).Union(elsewhere) // their authors get no receipts for these
+	excused := s.roster.Archived().Union(s.roster.Salvaged()) // their authors get no receipts for these
 	type release struct {
 		to    *session
 		erase *wire.Erase
@@ -25,7 +24,12 @@ func (s *Server) releaseLeavers() {
 	var releases []release
 	for c := range s.clients.Online {
 		h := c.Client
-		if !h.Member.Retiring || !h.Heard || len(s.writes.receipts.Pending(c).Minus(excused)) > 0 || s.working() {
+		if !h.Member.Retiring || !h.Heard || s.working() {
+			continue
+		}
+		unsaved := s.writes.receipts.Pending(c)
+		elsewhere := s.upkeep.large.NotKeptFor(h, unsaved)
+		if len(unsaved.Minus(excused).Minus(elsewhere)) > 0 {
 			continue
 		}
 		// The phone holds the roster too, which only matters while others are to stay.

@@ -51,6 +51,8 @@ type Proof struct {
 	Join    *Join       // from a phone whose enrolment is not done yet
 	Mirror  *trust.Cert // from a spare or a copy, in place of Phone
 	Keys    uint32      // the fingerprint of the Keys that the phone holds, or zero
+	// SameDisk is set by a copy that is on the server's own disk, as in the mount point of a stick that is out.
+	SameDisk bool
 	// RescueAddress is set unless the phone's roster has it.
 	RescueAddress *unlock.Address
 	// Report goes to a server that has yet to open a term, which can then fetch history with no Welcome.

@@ -160,6 +160,9 @@ func (k *Keeper) copy(ctx context.Context) error {
 		Dir: k.cfg.Dir, State: Behind, Entries: engine.RunStore().Holdings().Whole.Len(), Bytes: engine.Status().Bytes,
 		SameDisk: sameDisk(k.cfg.Dir, k.cfg.ServerDir),
 	}
+	if found.SameDisk {
+		engine.NoteServersDisk()
+	}
 	k.update(func(s *Status) {
 		*s = found
 		k.opened = time.Now()

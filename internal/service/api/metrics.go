@@ -43,7 +43,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		g.set("site_silent", "1 while that is long enough for its alarm.", count(role.Site.Alarm))
 	}
 	if role.USB != nil {
-		g.set("usb_copy_current", "1 if the USB copy has all that the server has.", count(role.USB.State == usbcopy.Current))
+		g.set("usb_copy_current", "1 if the USB copy has all that the server has, and is on another disk.", count(role.USB.State == usbcopy.Current && !role.USB.SameDisk))
 	}
 	var st server.Status
 	var exposure server.Exposure

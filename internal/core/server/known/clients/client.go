@@ -33,6 +33,7 @@ type Client struct {
 	Member         roster.Member // zero for a mirror
 	planner.Holder               // what it holds, and how good a source it is
 	Mirror         *trust.Key    // nil for a phone
+	SameDisk       bool          // it is a copy that would die with this server's disk
 	Session        *Session      // nil while it is not connected
 	Link           flow.Link
 	Contact        int64         // when it last sent a message, in Unix milliseconds

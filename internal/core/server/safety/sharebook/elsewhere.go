@@ -13,7 +13,7 @@ import (
 // safe. Its author keeps it too, and it goes to the phones once they have room. But its label can say where it is, and its
 // author need not stay for it.
 
-// Elsewhere is the pictures that the phones have no room for, and that a connected mirror has stored.
+// Elsewhere is the pictures that the phones have no room for, and that a connected mirror has stored on another disk.
 func (l *Large) Elsewhere() (kept event.Spans) {
 	if len(l.crowdedOut) == 0 {
 		return nil
@@ -21,11 +21,18 @@ func (l *Large) Elsewhere() (kept event.Spans) {
 	a := l.accounts
 	pictures := l.crowdedOut.Intersect(a.history.Ledger.Pictures().Held)
 	for _, h := range a.clients.Mirrors {
-		if c := h.Session; c != nil && c.Fenced {
+		if c := h.Session; c != nil && c.Fenced && !h.SameDisk {
 			kept = kept.Union(pictures.Intersect(h.Holdings.Whole))
 		}
 	}
 	return kept
+}
+
+// NotKeptFor is those of Elsewhere that a leaver need not stay for. It is told which of the leaver's own writes are not safe.
+// Any other picture from before this server's start may be saved, on this phone and on two that are away.
+func (l *Large) NotKeptFor(leaver *clients.Client, pending event.Spans) event.Spans {
+	ownAlone := pending.Minus(leaver.Duty).Minus(leaver.Shares.Spans())
+	return l.Elsewhere().Intersect(l.NeverKept().Union(ownAlone))
 }
 
 // TellElsewhere tells each connected author which of its pictures those are, if that has changed. The function gives a

@@ -91,6 +91,9 @@ func (l *Large) countCopies(album *shareplan.Album) (copies, excess []int) {
 		for i := range album.Within(held.excess) {
 			excess[i]++
 		}
+		if h.Member.Retiring { // its copies count no longer, but they show that these may be saved
+			kept = h.Duty.Intersect(h.Holdings.Whole).Intersect(l.positions)
+		}
 		given = append(given, kept.Minus(l.given)...)
 		l.busy = l.busy || len(held.coming) > 0
 	}
