@@ -158,6 +158,10 @@ func (g *lossGuide) guide(ctx context.Context) error {
 		if err := g.choose(ctx); err != nil {
 			return err
 		}
+	case g.choice.At != "" || g.choice.Phones != nil || g.choice.Servers != nil:
+		if err := g.correct(ctx); err != nil {
+			return err
+		}
 	}
 	if err := g.finish(ctx); err != nil {
 		return err
@@ -223,12 +227,13 @@ func (g *lossGuide) choose(ctx context.Context) error {
 		return err
 	}
 	tell(g.cmd, "This machine is at %s, and has the site's list of devices.", state.URL)
+	var preview control.SiteLoss
 	for given := g.choice; ; g.choice = given {
 		if err := g.askChoice(ctx, state); err != nil {
 			return err
 		}
 		g.choice.Step = control.LossPreview
-		preview, err := g.client.TakeLossStep(ctx, g.kit, g.choice)
+		preview, err = g.client.TakeLossStep(ctx, g.kit, g.choice)
 		if err != nil && (g.yes || ctx.Err() != nil) {
 			return err
 		} else if err != nil {
@@ -236,16 +241,41 @@ func (g *lossGuide) choose(ctx context.Context) error {
 			given = control.LossStep{GoOn: given.GoOn}
 			continue
 		}
-		tell(g.cmd, "\n%s", joined(preview.Consequences, "\n"))
 		break
 	}
-	if !g.yes {
+	return g.carryOut(ctx, preview)
+}
+
+// correct takes flags that are given again after the survivors have been named. Any that is left out stays as it was.
+func (g *lossGuide) correct(ctx context.Context) error {
+	state, err := g.await(ctx, func(state control.SiteLoss) bool { return state.CanChoose })
+	if err != nil {
+		return err
+	}
+	if g.choice.Phones == nil {
+		g.choice.Phones = control.SafeNames(state.Phones)
+	}
+	if g.choice.Servers == nil {
+		g.choice.Servers = control.SafeNames(state.Servers)
+	}
+	g.choice.Step = control.LossPreview
+	preview, err := g.client.TakeLossStep(ctx, g.kit, g.choice)
+	if err != nil || preview.RevokesNothing {
+		return err
+	}
+	return g.carryOut(ctx, preview)
+}
+
+// carryOut makes the choice that has been previewed.
+func (g *lossGuide) carryOut(ctx context.Context, preview control.SiteLoss) error {
+	tell(g.cmd, "\n%s", joined(preview.Consequences, "\n"))
+	if !g.yes && !preview.RevokesNothing {
 		if answer, err := g.ask(ctx, "This cannot be undone. Type yes to go on."); err != nil || !strings.EqualFold(answer, "yes") {
 			return errNotConfirmed
 		}
 	}
 	g.choice.Step = control.LossChoose
-	_, err = g.client.TakeLossStep(ctx, g.kit, g.choice)
+	_, err := g.client.TakeLossStep(ctx, g.kit, g.choice)
 	return err
 }
 

@@ -22,6 +22,7 @@ const (
 	SettingMirrors     = "mirrors"      // the addresses at which the leader calls its mirrors, with spaces between
 	SettingMachine     = "machine "     // and then a server's key: what that calls itself
 	SettingIsMirror    = "is-mirror "   // and then a server's key: not empty if it was first met as a mirror
+	SettingRecovered   = "site-lost"    // the last recovery from a raid, under the kit's signature
 	SettingHandoverKey = "handover-key" // in hex, the public key to which phones encrypt a handover file
 )
 

@@ -332,3 +332,51 @@ func TestTheSameLineAgainGivesTheReportAndRevokesNoNewPhone(t *testing.T) {
 	start(t, append(lost, "amal,bea", "--listen", first.address())...).awaitLog("This machine is the server now")
 	newcomer.note("safe", "after the raid")
 }
+
+func TestASurvivorCanBeStruckOffUntilTheRecoveryHasFinished(t *testing.T) {
+	t.Parallel()
+	site, first, phones := team(t, raidedNames[:4]...)
+	phones[0].register("P-1", "Yusuf")
+	first.destroy()
+	for _, p := range phones[1:] {
+		p.stop()
+	}
+	lost := []string{"site-lost", "--data", site.path("new"), "--kit", site.kit, "--yes", "--at"}
+	earlier, at := raidTime(), raidTime()
+	guide := start(t, append(lost, at, "--survivors", "amal,bea", "--listen", first.address())...)
+	guide.awaitLog("Some survivors have yet to connect")
+	refused(t, "cannot be changed", append(lost, earlier, "--survivors", "amal,bea")...)
+	says(t, run(t, append(lost, at, "--survivors", "amal")...), "Revoked: 3 phones")
+}
+
+func TestTheSameLineOnAnotherMachineRevokesNothing(t *testing.T) {
+	t.Parallel()
+	for _, firstToCall := range []string{"amal", raidedNames[3]} { // the second was lost, and has not heard of the recovery
+		t.Run(firstToCall, func(t *testing.T) {
+			t.Parallel()
+			site, first, phones := team(t, raidedNames[:4]...)
+			phones[0].register("P-1", "Yusuf")
+			phones[3].stop()
+			choice := []string{"--kit", site.kit, "--yes", "--at", raidTime(), "--survivors", "amal,bea," + raidedNames[2]}
+			says(t, run(t, append([]string{"site-lost", "--data", first.dir}, choice...)...), "Revoked: 1 phone")
+			newcomer := site.enrol(first, "gus")[0]
+			newcomer.note("safe", "after the raid")
+			first.destroy()
+			for _, p := range append(phones[:3:3], newcomer) {
+				p.stop()
+			}
+			guide := start(t, append([]string{"site-lost", "--data", site.path("new"), "--listen", first.address()}, choice...)...)
+			site.runPhone(firstToCall)
+			guide.awaitLog(map[bool]string{true: "only serves", false: "Some survivors have yet to connect"}[firstToCall == "amal"])
+			for _, name := range raidedNames[:3] {
+				if name != firstToCall {
+					site.runPhone(name)
+				}
+			}
+			guide.awaitLog("This machine is the server now")
+			site.runPhone("gus").note("safe", "after the second loss")
+			replacement := &server{process: guide, dir: site.path("new"), url: first.url}
+			replacement.hasOnly([]string{"after the raid", "after the second loss"}, nil)
+		})
+	}
+}

@@ -69,6 +69,8 @@ type SiteLoss struct {
 	Servers   []LossDevice `json:"servers"`
 	// Consequences is a preview's, in sentences.
 	Consequences []string `json:"consequences,omitempty"`
+	// RevokesNothing is set by a preview of a choice that has been made already.
+	RevokesNothing bool `json:"revokes_nothing,omitempty"`
 	// Waiting says why LossFinish could go no further. Absent names the survivors that GoOn would stop waiting for.
 	Waiting string   `json:"waiting,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
@@ -130,14 +132,35 @@ func describeLoss(ctx context.Context, host *serverhost.Host, loss folder.SiteLo
 	err := host.Peek(ctx, func(s *server.Server) {
 		state.CanChoose, state.Now = s.CanTakeOver(), siteNow(s)
 		state.Zone = cmp.Or(s.Roster().Setting(roster.SettingZone), state.Now.Format("MST"))
-		for _, m := range unrevokedPhones(s) {
-			state.Phones = append(state.Phones, LossDevice{Name: m.Label, About: m.Ward, Calling: s.PhoneCalls(m.Phone), Safe: slices.Contains(loss.Survivors, m.Phone)})
-		}
+		state.Phones = append(state.Phones, phonesOf(s, loss)...)
 		for _, other := range otherServers(s) {
 			state.Servers = append(state.Servers, LossDevice{Name: other.Label(), About: other.Kind, Calling: s.ServerCalls(other.key), Safe: slices.Contains(loss.Kept, other.key)})
 		}
 	})
 	return state, err
+}
+
+func phonesOf(s *server.Server, loss folder.SiteLoss) (phones []LossDevice) {
+	for _, m := range unrevokedPhones(s) {
+		phones = append(phones, LossDevice{Name: m.Label, About: m.Ward, Calling: s.PhoneCalls(m.Phone), Safe: slices.Contains(loss.Survivors, m.Phone)})
+	}
+	return phones
+}
+
+// goesBy reports whether an operator could mean a server by a name: its label, what it was named, or the start of its key.
+func (d LossDevice) goesBy(name string) bool {
+	return d.Name == name || strings.HasPrefix(d.Name, name+" (") ||
+		len(name) >= ShortKey && strings.HasSuffix(d.Name, "("+strings.ToLower(name[:ShortKey])+")")
+}
+
+// SafeNames is those of the devices that the operator has named.
+func SafeNames(devices []LossDevice) (names []string) {
+	for _, device := range devices {
+		if device.Safe {
+			names = append(names, device.Name)
+		}
+	}
+	return names
 }
 
 func leads(host *serverhost.Host) bool {
@@ -175,52 +198,108 @@ func TakeLossStep(ctx context.Context, host *serverhost.Host, k *kit.Kit, step L
 		}
 		return SiteLoss{}, host.RestartAs(loss.BeforeChoosing(), k)
 	case LossPreview, LossChoose:
-		return choose(ctx, host, step)
+		return choose(ctx, host, k.Root().Key(), step)
 	case LossFinish:
 		return finish(ctx, host, k.Root(), step.GoOn)
 	}
 	return SiteLoss{}, fmt.Errorf("%.40q is not a step; they are begin, cancel, preview, choose and finish", step.Step)
 }
 
-func choose(ctx context.Context, host *serverhost.Host, step LossStep) (SiteLoss, error) {
-	loss := folder.SiteLoss{Stage: folder.Gathering, WasMirror: host.SiteLoss().WasMirror, At: step.At}
-	if host.SiteLoss().Stage == folder.Gathering {
-		return SiteLoss{}, errors.New("the survivors have been named already; finish that first, and then revoke any other device")
-	}
+// choose names the survivors, or corrects them until the recovery has finished. If the roster shows that another machine has
+// finished this very recovery, it revokes nothing, and only lets the devices in.
+func choose(ctx context.Context, host *serverhost.Host, kit trust.Key, step LossStep) (SiteLoss, error) {
+	before := host.SiteLoss()
+	var loss folder.SiteLoss
 	var stampedSince int
 	_, err := change(ctx, host, func(s *server.Server) (err error) {
 		if !s.CanTakeOver() {
 			return server.ErrNotStamping
 		}
-		if err = readChoice(s, step, time.Unix(host.Identity().Founded, 0), &loss); err != nil {
+		if loss, err = lossChosen(s, step, before, kit, time.Unix(host.Identity().Founded, 0)); err != nil || loss.Stage == folder.Recovered {
 			return err
-		}
-		if earlier := host.SiteLoss().BeforeChoosing(); covers(earlier, loss.Seized) {
-			return errCovered(earlier)
 		}
 		if step.Step == LossPreview {
 			stampedSince, err = s.CountStampedAfter(loss.Seized)
 			return err
 		}
-		if err := s.TakeOver(); err != nil {
-			return err
-		}
-		if err := cancelSlips(s); err != nil {
-			return err
+		if before.Stage != folder.Gathering {
+			if err := s.TakeOver(); err != nil {
+				return err
+			}
+			if err := cancelSlips(s); err != nil {
+				return err
+			}
 		}
 		return s.RevokeSeized(lostPhones(s, loss), loss.Seized)
 	})
-	if err == nil && step.Step == LossChoose {
+	if loss.WasMirror = before.WasMirror; err == nil && step.Step == LossChoose {
 		err = host.NoteSiteLoss(ctx, loss)
 	}
 	if err != nil {
 		return SiteLoss{}, err
 	}
 	state, err := describeLoss(ctx, host, loss)
-	if step.Step == LossPreview {
-		state.Stage, state.Consequences = host.SiteLoss().Stage, state.consequences(stampedSince)
+	if step.Step != LossPreview {
+		return state, err
+	}
+	state.Stage = before.Stage
+	switch corrects := before.Stage == folder.Gathering; {
+	case loss.Stage == folder.Recovered:
+		state.RevokesNothing = true
+		state.Consequences = []string{"Another machine has dealt with this raid already, so nothing more is revoked, and this one only serves. " +
+			"After another raid, give a later time, with its date."}
+	case corrects && sameSet(loss.Survivors, before.Survivors) && sameSet(loss.Kept, before.Kept):
+		state.RevokesNothing = true
+	case corrects:
+		state.Consequences = append(state.consequences(stampedSince),
+			"This corrects the list. If a phone that is now left out has connected, what it brought of other lost phones stays in the charts.")
+	default:
+		state.Consequences = state.consequences(stampedSince)
 	}
 	return state, err
+}
+
+// lossChosen is what the folder is to remember of a choice. It changes nothing.
+func lossChosen(s *server.Server, step LossStep, before folder.SiteLoss, kit trust.Key, founded time.Time) (folder.SiteLoss, error) {
+	if before.Stage == folder.Gathering {
+		return corrected(s, step, before)
+	}
+	earlier := before.BeforeChoosing()
+	if recorded := recordedRecovery(s, kit); recorded.Chosen.After(earlier.Chosen) && step.At != "" {
+		step.Phones = append([]string{}, step.Phones...) // none is a choice too
+		if repeats, err := step.Repeats(recorded, siteNow(s)); err != nil || repeats {
+			return recorded, cmp.Or(err, step.KeepsSurvivors(SiteLoss{Phones: phonesOf(s, recorded)}))
+		}
+	}
+	loss := folder.SiteLoss{Stage: folder.Gathering, At: step.At, Chosen: s.SiteTime()}
+	var err error
+	switch loss.Seized, err = ReadPastTime(step.At, siteNow(s)); {
+	case err != nil:
+		return loss, err
+	case loss.Seized.Before(founded):
+		return loss, fmt.Errorf("the site began at %s, so it cannot have been lost before then", founded.In(loss.Seized.Location()).Format(time.DateTime))
+	case covers(earlier, loss.Seized):
+		return loss, errCovered(earlier)
+	}
+	return withSurvivors(s, step, loss)
+}
+
+// corrected refuses another time, since the lost phones' revocations give the first, and survivors have vouched by that.
+func corrected(s *server.Server, step LossStep, loss folder.SiteLoss) (folder.SiteLoss, error) {
+	if step.At != "" && step.At != loss.At {
+		if at, err := ReadPastTime(step.At, siteNow(s)); err != nil || !at.Equal(loss.Seized) {
+			return loss, cmp.Or(err, fmt.Errorf("the lost phones were revoked as of %s, and that time cannot be changed, so nothing was done. Go on "+
+				"with that time, and have a clinician check any record from between the two", loss.Seized.Format("2006-01-02 15:04:05 MST")))
+		}
+	}
+	return withSurvivors(s, step, loss)
+}
+
+func sameSet[T comparable](a, b []T) bool {
+	within := func(some, all []T) bool {
+		return !slices.ContainsFunc(some, func(item T) bool { return !slices.Contains(all, item) })
+	}
+	return within(a, b) && within(b, a)
 }
 
 // covers reports whether a finished recovery has dealt with the devices that were lost at a time. Another raid at that time
@@ -250,11 +329,16 @@ func (step LossStep) Repeats(loss folder.SiteLoss, now time.Time) (bool, error) 
 	return covered || step.At == loss.At && !dropsSome, nil
 }
 
-// KeepsSurvivors fails if a repeated choice leaves out a phone that survived, which its operator would take to be revoked.
+// KeepsSurvivors fails if a repeated choice leaves out a device that survived, which its operator would take to be revoked.
 func (step LossStep) KeepsSurvivors(state SiteLoss) error {
 	for _, phone := range state.Phones {
 		if phone.Safe && step.Phones != nil && !slices.Contains(step.Phones, phone.Name) {
 			return fmt.Errorf("%s survived the last raid, and nothing was revoked; for another raid, give --at with its date and time", phone.Name)
+		}
+	}
+	for _, other := range state.Servers {
+		if other.Safe && step.Servers != nil && !slices.ContainsFunc(step.Servers, other.goesBy) {
+			return fmt.Errorf("%s was kept after the last raid, and nothing was revoked; if it is lost, use `lifeboat revoke server`", other.Name)
 		}
 	}
 	return nil
@@ -295,31 +379,25 @@ func (l SiteLoss) consequences(stampedSince int) []string {
 	return lines
 }
 
-// readChoice fails if any name is unknown, since a slip of the hand would revoke a survivor for good.
-func readChoice(s *server.Server, step LossStep, founded time.Time, loss *folder.SiteLoss) (err error) {
-	loss.Chosen, loss.Survivors, loss.Kept = s.SiteTime(), nil, nil
-	if loss.Seized, err = ReadPastTime(step.At, siteNow(s)); err != nil {
-		return err
-	}
-	if loss.Seized.Before(founded) {
-		return fmt.Errorf("the site began at %s, so it cannot have been lost before then", founded.In(loss.Seized.Location()).Format(time.DateTime))
-	}
+// withSurvivors fails if any name is unknown, since a slip of the hand would revoke a survivor for good.
+func withSurvivors(s *server.Server, step LossStep, loss folder.SiteLoss) (folder.SiteLoss, error) {
+	loss.Survivors, loss.Kept = nil, nil
 	phones := unrevokedPhones(s)
 	for _, name := range step.Phones {
 		i := slices.IndexFunc(phones, func(m roster.Member) bool { return m.Label == name })
 		if i < 0 {
-			return fmt.Errorf("no phone that is still enrolled is named %.80q, so nothing was revoked", name)
+			return loss, fmt.Errorf("no phone that is still enrolled is named %.80q, so nothing was revoked", name)
 		}
 		loss.Survivors = append(loss.Survivors, phones[i].Phone)
 	}
 	for _, name := range step.Servers {
 		key, err := serverKey(s, name)
 		if err != nil || !s.Roster().KnowsServer(key) {
-			return fmt.Errorf("no server is named %.80q, so nothing was revoked", name)
+			return loss, fmt.Errorf("no server is named %.80q, so nothing was revoked", name)
 		}
 		loss.Kept = append(loss.Kept, key)
 	}
-	return nil
+	return loss, nil
 }
 
 // lostPhones leaves out the survivors, and the phones that this server has enrolled since they were named.
@@ -370,6 +448,9 @@ func advance(s *server.Server, root trust.Secret, loss folder.SiteLoss, goOn boo
 	if s.Term() == 0 {
 		return working, nil
 	}
+	if finishedElsewhere(s, root.Key(), loss) {
+		return lossWait{}, nil
+	}
 	if lost := lostPhones(s, loss); len(lost) > 0 { // a survivor has brought their enrolments
 		return working, s.RevokeSeized(lost, loss.Seized)
 	}
@@ -410,7 +491,10 @@ func advance(s *server.Server, root trust.Secret, loss folder.SiteLoss, goOn boo
 	if s.Roster().Setting(roster.SettingMirrors) != "" && !slices.ContainsFunc(otherServers(s), isMirror) { // or a mirror would call itself
 		return working, SetMirrorAddressesOn(s, nil)
 	}
-	return lossWait{}, s.ConfirmRoster()
+	if err := s.ConfirmRoster(); err != nil {
+		return working, err
+	}
+	return lossWait{}, recordRecovery(s, root, loss)
 }
 
 // ReadPastTime reads a time in the zone of now, such as 14:30, which is the last that has been, or 2027-03-01 14:30. It also

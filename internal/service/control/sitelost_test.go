@@ -65,3 +65,12 @@ func TestARepeatedChoiceIsRefusedIfItLeavesOutASurvivor(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedChoiceIsRefusedIfItLeavesOutAKeptServer(t *testing.T) {
+	state := SiteLoss{Servers: []LossDevice{{Name: "hq (0123abcd)", Safe: true}, {Name: "spare (89abcdef)"}}}
+	for servers, refused := range map[string]bool{"hq": false, "0123ABCD99": false, "89abcdef": true, "": true} {
+		if err := (LossStep{Servers: append([]string{}, strings.Fields(servers)...)}).KeepsSurvivors(state); (err != nil) != refused {
+			t.Errorf("%q gives %v", servers, err)
+		}
+	}
+}
