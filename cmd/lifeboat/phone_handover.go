@@ -68,6 +68,9 @@ func handoversOf(dir string) (files [][]byte, lacks error) {
 	if len(enrolments) == 0 {
 		return nil, fmt.Errorf("%s is not a phone's folder", dir)
 	}
+	for _, line := range folder.AbsentEnrolments(dir) {
+		lacks = errors.Join(lacks, errors.New(line))
+	}
 	for _, enrolment := range enrolments {
 		file, err := handoverOf(enrolment)
 		if file != nil {

@@ -11,4 +11,6 @@ A rescue takes an enrolment that has lost its identity to be of its own site, sa
 
 **Test.** `TestAnEnrolmentThatHasOnlyItsKeysIsNotTakenForABlankOne`.
 
-**Cost.** One more sync when a store is made. A blank store that 0.8.0 or earlier left is reported as a stopped copy until it is opened again, or deleted. A copy that has no file at all of an enrolment still shows nothing.
+**Cost.** One more sync when a store is made. A blank store that 0.8.0 or earlier left is reported as a stopped copy until it is opened again, or deleted.
+
+**Later.** A copy that had no file at all of an enrolment still showed nothing, and a tester (a model) found that a copy in order of name stops just there. Each later enrolment now leaves an empty file in its device's folder, which sorts first. The same test shows it.

@@ -203,4 +203,12 @@ func TestAnEnrolmentThatHasOnlyItsKeysIsNotTakenForABlankOne(t *testing.T) {
 		}
 	}
 	expect(4, true)
+	must(t, folder.ErasePhone(filepath.Join(laptop, "sites", "lifeboat-site-3")))
+	must(t, os.RemoveAll(filepath.Join(laptop, "sites")))
+	if history, err := Read([]string{laptop}, nil); err != nil || !history.HasGaps() {
+		t.Errorf("with no later enrolment copied, a rescue gives %+v and %v", history, err)
+	}
+	if report, err := verify.Folder(laptop, nil); err != nil || len(report.Damage) != 1 {
+		t.Errorf("with no later enrolment copied, verify gives %+v and %v", report, err)
+	}
 }

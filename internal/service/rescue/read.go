@@ -31,6 +31,11 @@ func Read(paths []string, k *kit.Kit) (*History, error) {
 			pool.DirectoryKeys = append(pool.DirectoryKeys, of.DirectoryKey())
 		}
 	}
+	for _, path := range paths {
+		if absent := folder.AbsentEnrolments(path); len(absent) > 0 {
+			pool.report.Damage, pool.report.Unnamed = append(pool.report.Damage, absent...), append(pool.report.Unnamed, path)
+		}
+	}
 	paths, foreign, err := enrolmentsOf(paths, k)
 	if err != nil {
 		return nil, err

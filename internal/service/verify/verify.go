@@ -43,7 +43,8 @@ func Folder(dir string, keys folder.KeySource) (Report, error) {
 		}
 		return report, cmp.Or(errStore, err)
 	}
-	all, joined := Report{Damage: []string{}}, false
+	all := Report{Damage: append([]string{}, folder.AbsentEnrolments(dir)...)}
+	joined := len(all.Damage) > 0
 	for _, enrolment := range enrolments {
 		one, err := oneStore(enrolment, keys)
 		if errors.Is(err, phone.ErrNotEnrolled) { // the app leaves a blank store where one has retired

@@ -19,6 +19,7 @@ func ErasePhone(dir string) error {
 	if err := EraseCharts(dir); err != nil {
 		return err
 	}
+	unmarkEnrolment(dir)
 	return errors.Join(eraseStore(dir), os.RemoveAll(filepath.Join(dir, portFile)))
 }
 

@@ -39,6 +39,9 @@ func OpenPhoneWith(keys KeyStore, dir string, options diskstore.Options) (*Store
 	if err != nil {
 		return nil, errors.Join(err, beneath.Close())
 	}
+	if !options.ReadOnly {
+		markEnrolment(dir)
+	}
 	return st, nil
 }
 
