@@ -84,7 +84,7 @@ func TestAFormIsCheckedAgainstAllThatThePhoneHasReceived(t *testing.T) {
 
 // newcomer gives an app that knows the charts in use, and has no room for the history so far.
 func (s *testSite) newcomer() offline {
-	keepers := []offline{s.enrol("b1", "B"), s.enrol("b2", "B"), s.enrol("b3", "B")}
+	keepers := []offline{s.enrol("b1", "B"), s.enrol("b2", "B"), s.enrol("b3", "C")} // or it would be the second ward
 	s.budget = 60_000
 	s.writeAll(2000, func(int) event.Write {
 		noise := rand.Text() + rand.Text()
