@@ -78,7 +78,7 @@ func printAccesses(cmd *cobra.Command, answer audit.Answer) error {
 		tell(cmd, "Readings in the 12 hours before --since, which may have been made again with no new entry: %d.", answer.Earlier)
 	}
 	if len(answer.Away) > 0 {
-		tell(cmd, "Phones that are not connected or have not handed over all, and may have more: %d.", len(answer.Away))
+		tell(cmd, "Devices that are not connected or have not handed over all, and may have more: %d.", len(answer.Away))
 	}
 	return err
 }

@@ -11,3 +11,5 @@
 **Cost.** If the record was stamped and reached no phone in touch, those doubts last for the outage. `TestAnyPhoneThatHoldsALastDoseSpeaksOfIt` expected a doubt where the app now gets the dose. It now asks for the doubt where no phone gives it, and for the dose where one does.
 
 **Test.** `TestAnAppGetsOrDoubtsWhatAServerSavedInItsLastSeconds`.
+
+**A second route.** A tester (a model) then showed that a move which names only a bed reached no other ward, since it had no ward's topic. It now goes to every app. `TestAMoveThatNamesOnlyABedReachesOtherWards` shows that.

@@ -9,3 +9,5 @@
 **Fix.** If the site limits a day's total of the drug and the chart is still a summary, the form says so. To keep a day's doses in every summary was not chosen: every app has one of every patient, and the air is what a busy site lacks.
 
 **Test.** `TestADoseIsNotPassedUnderADailyMaximumOnASummaryAlone`.
+
+**A second route.** A tester (a model) then showed the same with an order's own maximum, if the order was made after the summary. Any order's maximum for the drug now counts.

@@ -108,8 +108,10 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 		topics = append(topics, TriagesBy(e.ID.Phone))
 	}
 	if kind == record.KindRegister || kind == record.KindMove {
-		if ward := stays.PlaceOf(record.NewRecord(&event.Entry{Event: *e})).Ward; ward != "" {
-			topics = append(topics, Ward(ward))
+		if place := stays.PlaceOf(record.NewRecord(&event.Entry{Event: *e})); place.Ward != "" {
+			topics = append(topics, Ward(place.Ward))
+		} else if place.Bed != "" { // it could be any ward's
+			topics = append(topics, Patients)
 		}
 	}
 	return topics

@@ -94,12 +94,18 @@ func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read(s.roste
 // RecheckAccessLog takes a reader's word that some entries could not be read.
 func (s *Server) RecheckAccessLog(unreadable event.Spans) { start(s, s.accessLog.Recheck(unreadable)) }
 
-// PhonesAway names the phones that the site expects, and that are not connected, or have entries still to hand over.
+// PhonesAway names the phones that the site expects, and the mirrors that this server has met, that are not connected or have
+// entries still to hand over.
 func (s *Server) PhonesAway() []string {
 	away := []string{}
 	for _, m := range s.roster.Members() {
 		if h := s.clients.Line(m.Line); clients.Expected(m) && (h == nil || h.Session == nil || s.accessLog.Owes(h.Session)) {
 			away = append(away, m.Label)
+		}
+	}
+	for _, h := range s.clients.Mirrors { // readers at a mirror are logged there
+		if key := *h.Mirror; key != s.Key() && !h.Member.Revoked && (h.Session == nil || s.accessLog.Owes(h.Session)) {
+			away = append(away, fmt.Sprintf("the spare or mirror %x", key[:4]))
 		}
 	}
 	return away

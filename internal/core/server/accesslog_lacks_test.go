@@ -95,6 +95,30 @@ func TestTheAccessLogMayLackALeadersEntriesUntilItIsKnownToHaveStopped(t *testin
 	}
 }
 
+func TestReplacingASpareThatTookOverSaysNothingOfTheFormerLeader(t *testing.T) {
+	s, _ := afterATakeover(t)
+	s.replace()
+	s.connect(s.phones...)
+	s.run(time.Minute)
+	if _, cuts := s.logLacks(); len(cuts) == 0 || cuts[len(cuts)-1].Until != math.MaxInt64 {
+		t.Errorf("the cuts are %v", cuts)
+	}
+}
+
+func TestTheAccessLogNamesAMirrorThatIsOutOfReach(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	mirror := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
+	s.connect(mirror)
+	s.run(10 * time.Second)
+	if away := s.server.PhonesAway(); len(away) > 0 {
+		t.Errorf("with every device connected, %q may have more", away)
+	}
+	s.unplug(mirror)
+	if away := s.server.PhonesAway(); len(away) != 1 {
+		t.Errorf("with the mirror cut off, %q may have more", away)
+	}
+}
+
 func TestALeaderThatComesBackAsTheSpareLeavesNoCutInTheAccessLog(t *testing.T) {
 	s, former := afterATakeover(t)
 	spare := must(phone.OpenMirror(former.disk, former.identity, s.random))

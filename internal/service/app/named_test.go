@@ -101,9 +101,68 @@ func TestAPhoneThatReachesNobodyAsksBeforeBloodIsGiven(t *testing.T) {
 	})
 }
 
+func TestAPhoneWhoseHubIsNotEnoughAsksBeforeBloodIsGiven(t *testing.T) {
+	t.Run("colleagues are unheard", func(t *testing.T) {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			amals := w.fitWiFi(&w.amal)
+			w.stockAUnit()
+			w.loseServer()
+			w.work(time.Minute)
+			if got := w.bea.warningsOfTransfusion(); got != "" {
+				t.Errorf("in an ordinary outage the form says %q", got)
+			}
+			amals.setReach(false)
+			w.work(time.Minute)
+			if got := w.bea.warningsOfTransfusion(); !strings.Contains(got, "amal") {
+				t.Errorf("the form says %q", got)
+			}
+		})
+	})
+	t.Run("only the hub has the server", func(t *testing.T) {
+		inWard(t, func(t *testing.T, w *darkWard) {
+			beas := w.fitRadio(&w.bea)
+			w.stockAUnit()
+			beas.setReach(false)
+			w.work(time.Minute)
+			w.write(unit(usedUnit), "blood_discard", `{"reason":"recalled"}`)
+			w.work(time.Second)
+			if got := w.bea.warningsOfTransfusion(); got == "" {
+				t.Error("a recalled bag passes with no question")
+			}
+			began := time.Now()
+			got := w.bea.warningsOfDraft("drug_order", `{"drug":"amoxicillin","dose":"500 mg","route":"oral","shape":"once"}`, "")
+			if got != english.Of(notYetHeard) || time.Since(began) >= patience {
+				t.Errorf("after %v an order draws %q", time.Since(began), got)
+			}
+		})
+	})
+}
+
+func TestAMoveThatNamesOnlyABedReachesOtherWards(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		chen := w.enrol("chen", "B")
+		w.write(patient("B-1"), "register", `{"ward":"B","bed":"1"}`)
+		useAll(time.Minute, w.amal, w.bea, chen)
+		w.stop()
+		useAll(10*time.Second, w.amal, w.bea, chen)
+		chen.write("B-1", "move", `"body":{"bed":"2"}`)
+		useAll(10*time.Second, w.amal, w.bea, chen)
+		if got := w.bea.warningsOfMove("2"); !strings.Contains(got, "already in bed 2") {
+			t.Errorf("the move draws %q", got)
+		}
+	})
+}
+
 func TestADoseIsNotPassedUnderADailyMaximumOnASummaryAlone(t *testing.T) {
+	t.Run("the site's", func(t *testing.T) { passesNoDoseOnASummary(t, true) })
+	t.Run("a later order's", func(t *testing.T) { passesNoDoseOnASummary(t, false) })
+}
+
+func passesNoDoseOnASummary(t *testing.T, bySite bool) {
 	withLateSyncs(t, func(t *testing.T, w *darkWard, chen offline) {
-		w.do(func(srv *server.Server) { must(0, srv.Set(roster.SettingDrugs, "morphine | 10 mg | 40 mg/day\n")) })
+		if bySite {
+			w.do(func(srv *server.Server) { must(0, srv.Set(roster.SettingDrugs, "morphine | 10 mg | 40 mg/day\n")) })
+		}
 		for _, hours := range []time.Duration{20, 15, 10, 5} {
 			at := w.bea.siteNow() - (hours * time.Hour).Milliseconds()
 			w.write(patient("B-3"), "drug_dose", fmt.Sprintf(`{"drug":"morphine","dose":"10 mg","route":"IV","at":%d}`, at))
@@ -113,6 +172,9 @@ func TestADoseIsNotPassedUnderADailyMaximumOnASummaryAlone(t *testing.T) {
 		useAll(10*time.Second, w.amal, w.bea, chen)
 		w.stop()
 		chen.write("B-3", "move", `"body":{"ward":"A"}`)
+		if !bySite {
+			chen.write("B-3", "drug_order", `"body":{"drug":"morphine","dose":"10 mg","route":"IV","shape":"as_needed","max_daily":"40 mg"}`)
+		}
 		useAll(time.Minute, w.amal, w.bea, chen)
 		got := strings.Join(english.Each(w.bea.warningsOn("B-3", `"body":{"drug":"morphine","dose":"10 mg","route":"IV"}`)), " | ")
 		if !strings.Contains(got, "only a summary") {

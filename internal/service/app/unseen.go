@@ -23,13 +23,25 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 	case about.Dose != nil && c.restsOnOmittedDoses(about.Dose, who):
 		return onlyBrief
 	case serving(engine) || !f.Relayed:
+	case c.serverIsOutOfReach():
+		return notYetHeard
 	case c.missedSaved(engine) != "" || slices.ContainsFunc(who.Chains, c.lacksNamed):
 		c.waiting = true // it is being fetched
 		return c.lacksLastSaved(engine)
 	case slices.ContainsFunc(about.Charts, c.lacksPostsOn):
 		return notAllPosts
+	case slices.ContainsFunc(about.Charts, isUnit): // the hub may be cut off together with this phone
+		if unheard := c.nameUnheardOfWard(engine); unheard != "" {
+			return phrase.Join(" ", partOfUnit, unheard)
+		}
 	}
 	return ""
+}
+
+// serverIsOutOfReach reports whether the phone's hub has a server that the phone has not. No hub passes on the API's records.
+func (a *App) serverIsOutOfReach() (out bool) {
+	a.view(func(v *live.View) { out = v.HubHasServer() })
+	return out
 }
 
 // lacksPostsOn reports whether the hub has yet to give, or no longer has, some posts that could have an allergy or the fate of
@@ -46,8 +58,8 @@ func (c *check) lacksPostsOn(chart event.Entity) (lacks bool) {
 	return lacks
 }
 
-// restsOnOmittedDoses reports whether the site limits a day's total of a draft's drug, and the chart is only a summary.
-// That keeps the doses that an order's own maximum counts, and no others but the last.
+// restsOnOmittedDoses reports whether a day's total of a draft's drug is limited, and the chart is only a summary. That keeps
+// the doses that an order's maximum counted when it was made, and no others but the last.
 func (c *check) restsOnOmittedDoses(dose *record.Record, who clinic.Summary) bool {
 	if !slices.ContainsFunc(who.Chains, c.onlySummary) {
 		return false

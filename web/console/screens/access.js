@@ -67,7 +67,7 @@ function found({ entries, more, missing, unsafe, away, cuts }) {
         `${count(unsafe, "line")} would be lost with this server. Too few phones with room are connected.`,
       ),
     away.length > 0 &&
-      h("p", { class: "warn" }, `These phones may have more, which they have not handed over: ${some(away)}.`),
+      h("p", { class: "warn" }, `These may have more, which they have not handed over: ${some(away)}.`),
     h("p", { class: "quiet" }, `One line stands for the same reading over the next twelve hours. ${zoneNote()}`),
     rows.length > 0 && table(["When", "Who", "On", "What", "Chart", "Detail"], rows),
   ];

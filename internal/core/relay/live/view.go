@@ -150,6 +150,7 @@ type peer struct {
 	owesNext bool          // it waits for a NextPosts
 	pull     flight        // the part of its own backlog that it has been asked for
 	served   bool          // in the last round of batches
+	bridges  bool          // it has a server, by its last batch
 	// reliesUntil is how long its last word that no server relays for it holds.
 	reliesUntil time.Duration
 

@@ -234,7 +234,7 @@ func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 		}
 	}
 	p.owesNext, p.pull = p.owesNext || batch.Ack, flight{}
-	if p == v.uplink && v.server != nil {
+	if p.bridges = batch.Bridged; p == v.uplink && v.server != nil {
 		v.server.hubBridges = batch.Bridged
 	}
 	if p.watch != nil {

@@ -91,6 +91,9 @@ func (v *View) HubFoundServer(l Link) {
 
 func (v *View) hubBridges() bool { return v.server.hubBridges || v.time.Now < v.hubServedUntil }
 
+// HubHasServer reports whether the phone's hub said so in its last batch.
+func (v *View) HubHasServer() bool { return v.uplink != nil && v.uplink.bridges }
+
 // noteLatest keeps a hub's last few new posts. It bridges those first, since members may leave before their next batch.
 func (v *View) noteLatest(it *Item) {
 	v.latest = append(v.latest[max(0, len(v.latest)+1-maxFresh):], it)

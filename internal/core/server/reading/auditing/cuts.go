@@ -16,7 +16,7 @@ import (
 // This file works out the times for which the log may lack a lost server's entries.
 //
 // A cut begins with the last that is known of a term whose log has no end. It lasts until there is evidence that its server
-// had stopped: that server opened another term, an operator started a new one, or it was revoked. A spare or a standby that
+// had stopped: that server opened another term, an operator started a new one in its place, or it was revoked. A spare or a standby that
 // takes over by itself is no such evidence, since the other may only be cut off, and go on giving out records.
 
 // A Cut is a time in which a server was lost, and may have taken entries with it. It is in Unix seconds.
@@ -115,10 +115,12 @@ func (n endings) stoppedBy(lost termsLog, after int64, terms []termsLog) int64 {
 	}
 	// A change of kit leaves no mark, and nor did a revocation up to 0.8.0.
 	endsAtAnyTerm := lost.revoked && until == math.MaxInt64
+	next := true // a new server says nothing of any but the one whose place it takes
 	for _, t := range terms {
-		if t.opened > after && (t.isNew || t.server == lost.server || endsAtAnyTerm) {
+		if t.opened > after && (t.isNew && next || t.server == lost.server || endsAtAnyTerm) {
 			until = min(until, t.opened)
 		}
+		next = next && (t.opened <= after || t.server == lost.server)
 	}
 	return until
 }
