@@ -115,6 +115,19 @@ func mostOf(written string, kg float64) amount {
 	return most
 }
 
+// inAnHour gives the most that a rate such as "2 mg/h" or "5 mcg/kg/min" runs in, in an hour.
+func inAnHour(rate string, kg float64) amount {
+	rate, _ = cutManner(rate)
+	if each, perMinute := cutPer(rate, wordsForAMinute); perMinute {
+		inAMinute := mostOf(each, kg)
+		return amount{60 * inAMinute.value, inAMinute.unit}
+	}
+	if each, hourly := cutPer(rate, wordsForAnHour); hourly {
+		return mostOf(each, kg)
+	}
+	return amount{}
+}
+
 var rangeMarks = strings.NewReplacer("–", "-", " to ", "-", " à ", "-", " a ", "-")
 
 // inRange reports whether an amount is within one such as "2.5-5 mg" or "500 mg to 1 g".

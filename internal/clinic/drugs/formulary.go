@@ -170,13 +170,12 @@ func (t *Table) unusual(drug *name, route, written string, o *order, who Patient
 		written = amountInName(drug)
 	}
 	read := func(written string) amount {
-		written, _ = cutManner(written)
-		if each, perMinute := cutPer(written, wordsForAMinute); perMinute && infused {
-			inAMinute := inMmol(mostOf(each, who.Kg), drug)
-			return amount{60 * inAMinute.value, inAMinute.unit}
+		if infused {
+			return inTablets(inMmol(inAnHour(written, who.Kg), drug))
 		}
-		if inAnHour, hourly := cutPer(written, wordsForAnHour); hourly == infused {
-			return inTablets(inMmol(mostOf(inAnHour, who.Kg), drug))
+		written, _ = cutManner(written)
+		if _, hourly := cutPer(written, wordsForAnHour); !hourly {
+			return inTablets(inMmol(mostOf(written, who.Kg), drug))
 		}
 		return amount{}
 	}

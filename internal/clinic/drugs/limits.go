@@ -96,10 +96,16 @@ func (t *Table) countsTowards(most limit, d *dose) bool {
 
 // amountOf gives how much of a drug a dose had. That is not known of one drug in a mixture.
 func (d *dose) amountOf(drug *name) amount {
-	if mixture := d.name.measured(); len(mixture) > 1 && !slices.Equal(mixture, drug.measured()) {
+	if !d.isOnly(drug) {
 		return amount{}
 	}
 	return parseAmount(d.asOrdered().Dose)
+}
+
+// isOnly reports whether a dose that counts as a drug had nothing else in it.
+func (d *dose) isOnly(drug *name) bool {
+	mixture := d.name.measured()
+	return len(mixture) <= 1 || slices.Equal(mixture, drug.measured())
 }
 
 // dosesOf gives the doses that count as a drug under any of its names, in the order of their giving.
@@ -129,11 +135,22 @@ func (l *List) dosesOf(drug *name) []*dose {
 	return slices.Compact(all)
 }
 
-// checkLimits compares one dose, and the total in a day, with some limits. The order may be nil.
-func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(limit) amount) (found finding.List) {
-	if len(limits) > 0 && o != nil && o.Shape == Infusion {
+// checkRate compares what an infusion gives in a day at a rate with those of some limits that are for a day, and in its unit.
+func checkRate(limits []limit, o *order, rate string, kg float64) (found finding.List) {
+	given, ordered := o.infusedInADay(rate, kg), o.infusedInADay(o.Rate, kg)
+	for _, l := range limits {
+		if l.daily && given.comparableTo(l.most) {
+			found = append(found, l.check(given, kg).Because(l.cause(kg), answeredFor(given, ordered).String()))
+		}
+	}
+	if len(limits) > 0 && len(found) == 0 {
 		return finding.List{finding.Note(phrase.Say("limit.infusion"))}
 	}
+	return found
+}
+
+// checkLimits compares one dose, and the total in a day, with some limits. The order may be nil.
+func checkLimits(limits []limit, o *order, kg float64, one amount, inADay func(limit) amount) (found finding.List) {
 	for _, l := range limits {
 		given, ordered := one, amount{}
 		if o != nil {

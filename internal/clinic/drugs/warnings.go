@@ -42,7 +42,11 @@ func (l *List) checkOrder(o *order, who Patient) finding.List {
 		found = append(found, finding.Question(phrase.Say("warning.doseOverDaily")))
 	}
 	limits := l.table.limitsOf(o.name, o.Route)
-	found = append(found, checkLimits(limits, o, who.Kg, one, func(limit) amount { return o.inADay(who.Kg) })...)
+	if o.Shape == Infusion {
+		found = append(found, checkRate(limits, o, o.Rate, who.Kg)...)
+	} else {
+		found = append(found, checkLimits(limits, o, who.Kg, one, func(limit) amount { return o.inADay(who.Kg) })...)
+	}
 	var unusual finding.Finding
 	if needsFormulary(limits, o) {
 		unusual = l.table.unusual(o.name, o.Route, o.amount(o.Dose, o.Rate), o, who)
@@ -72,14 +76,35 @@ func (o *order) amount(dose, rate string) string {
 }
 
 // inADay gives the most that an order asks for in 24 hours.
-func (o *order) inADay(kg float64) amount {
-	daily := mostOf(o.Dose, kg)
+func (o *order) inADay(kg float64) amount { return o.dailyAt(mostOf(o.Dose, kg)) }
+
+// dailyAt is inADay for an order whose one dose is some amount.
+func (o *order) dailyAt(one amount) amount {
+	daily := one
 	if o.Shape == Scheduled {
 		daily.value *= math.Ceil(24 / o.EveryH)
 	} else if o.MaxDaily != "" {
 		daily = parseAmount(o.MaxDaily)
 	}
 	return daily
+}
+
+// infusedInADay gives what an infusion runs in at a rate in 24 hours, or until it ends or its amount is used up.
+func (o *order) infusedInADay(rate string, kg float64) amount {
+	total, hours := inAnHour(rate, kg), 24.0
+	if o.EndsAt > o.StartsAt {
+		hours = min(hours, float64(o.EndsAt-o.StartsAt)/float64(hour))
+	}
+	total.value *= hours
+	if bag := mostOf(o.Dose, kg); total.exceeds(bag) {
+		return bag
+	}
+	return total
+}
+
+// orderedMaximum reads an order's daily maximum. Its amount is zero if it was not understood.
+func orderedMaximum(written string) limit {
+	return limit{most: parseAmount(written), daily: true, source: phrase.Label("limit.order", written)}
 }
 
 func (l *List) checkDose(d *dose, who Patient) finding.List {
@@ -105,11 +130,14 @@ func (l *List) checkAmount(d *dose, who Patient) (found finding.List) {
 		found = append(found, l.table.unusual(d.name, full.Route, o.amount(full.Dose, d.Rate), o, who))
 	}
 	for _, written := range l.dailyMaximums(d) {
-		if most := parseAmount(written); most.unit != "" {
-			limits = append(limits, limit{most: most, daily: true, source: phrase.Label("limit.order", written)})
+		if daily := orderedMaximum(written); daily.most.unit != "" {
+			limits = append(limits, daily)
 		} else {
 			found = append(found, finding.Question(phrase.Label("limit.unread", written)).Because(written))
 		}
+	}
+	if o != nil && o.Shape == Infusion {
+		return append(found, checkRate(limits, o, cmp.Or(d.Rate, o.Rate), who.Kg)...)
 	}
 	inADay := func(daily limit) amount { return l.busiestDay(d, daily) }
 	return append(found, checkLimits(limits, o, who.Kg, mostOf(full.Dose, who.Kg), inADay)...)

@@ -47,6 +47,7 @@ const (
 	AlertRepeat    = "repeat"
 	AlertResent    = "resent"
 	AlertCritical  = "critical"
+	AlertOverdose  = "overdose"
 )
 
 // An Alert is something that a person should look at. Every holder of the same records raises it with the same ID.

@@ -172,6 +172,9 @@ func (b *board) takeObservation(entity event.Entity, e *event.Entry) bool {
 	if stamped && b.observed[entity] != e.Position.Term { // two servers' may be in no known order
 		b.observed[entity], plain = e.Position.Term, false
 	}
+	if _, weight := record.SignOf("weight").In(record.NewRecord(e)); weight != record.Absent { // a maximum dose may go by it
+		plain = false
+	}
 	plain = l.Patient.TakeVitals(record.NewRecord(e), earlywarning.TableOf(b.scores)) && plain
 	if plain {
 		l.Patient.Open.Observe(record.NewRecord(e))

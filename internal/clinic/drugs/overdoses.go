@@ -1,0 +1,210 @@
+package drugs
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"lifeboat/internal/clinic/finding"
+	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/phrase"
+)
+
+// A form stops at a maximum, but a record can come by the API, from a phone that lacked a colleague's dose, or before the
+// patient is weighed. So the chart holds every order and dose to the maximums too. It allows a little more than a form does,
+// since it judges records that nobody can still change.
+const (
+	// shortDay is the span in which doses count towards a daily maximum. A late dose and a punctual one a day later are no overdose.
+	shortDay = 22 * hour
+	// weightVaries is how much heavier the patient may have been when a dose was worked out.
+	weightVaries = 1.1
+)
+
+// An overdoseCheck is one pass over a list.
+type overdoseCheck struct {
+	*List
+	kg     float64
+	limits map[nameAndRoute][]limit
+	totals map[totalKey][]float64 // see runningTotal
+}
+
+type nameAndRoute struct {
+	name  *name
+	route string
+}
+
+type totalKey struct{ drug, row, route, unit string }
+
+// An overdose is a record that passes a maximum, with the danger that its form had or would have had.
+type overdose struct {
+	record *record.Record
+	danger finding.Finding
+}
+
+// RaiseOverdoses raises a hazard for each open order and given dose of a stay that passes a maximum, unless a form was
+// given a reason for that. The weight is zero if it is not known.
+func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool, kg func() float64) {
+	if !l.table.HasMaximums() && !slices.ContainsFunc(l.orders, func(o *order) bool { return o.MaxDaily != "" }) {
+		return
+	}
+	c := overdoseCheck{l, kg(), map[nameAndRoute][]limit{}, map[totalKey][]float64{}}
+	var found []overdose
+	for _, o := range l.orders {
+		if danger := c.ofOrder(o); danger.Text != "" && inStay(o.record) && (o.Open() || o.ownDose != 0) && !answered(o.answers(), danger) {
+			found = append(found, overdose{o.record, danger})
+		}
+	}
+	for _, d := range l.doses {
+		if d.Given && d.record.Origin() == "" && inStay(d.record) && !l.mayLackOrderOf(d) {
+			if danger := c.ofDose(d); danger.Text != "" {
+				found = append(found, overdose{d.record, danger})
+			}
+		}
+	}
+	for _, over := range found {
+		in.RaiseHazard(record.AlertOverdose, phrase.Join(" ", over.danger.Text, phrase.Say("alert.overdose")), record.History{over.record}, l.chart.Describe)
+	}
+}
+
+// mayLackOrderOf reports whether the holder has dropped a dose's order, and with it any reason that was given there.
+func (l *List) mayLackOrderOf(d *dose) bool {
+	site := l.chart.Site
+	return d.Order != event.ID{} && d.order == nil && site.MayLack != nil && slices.ContainsFunc(l.chart.Chains, site.MayLack)
+}
+
+// answered reports whether a reason was given for passing a maximum of the same sort, at whatever weight.
+func answered(answers finding.Answers, danger finding.Finding) bool {
+	return slices.ContainsFunc(answers, func(a finding.Answer) bool { return a.Level == finding.LevelDanger && a.Code == danger.Code })
+}
+
+func (c *overdoseCheck) limitsOf(drug *name, route string) []limit {
+	key := nameAndRoute{drug, route}
+	limits, known := c.limits[key]
+	if !known {
+		limits = c.table.limitsOf(drug, route)
+		c.limits[key] = limits
+	}
+	return limits
+}
+
+// passes gives the danger of an amount that is surely over a limit, or the zero finding.
+func (c *overdoseCheck) passes(l limit, given amount) finding.Finding {
+	if most, _ := l.forWeight(c.kg * weightVaries); most.value > 0 && given.exceeds(most) {
+		return l.check(given, c.kg)
+	}
+	return finding.Finding{}
+}
+
+// read gives the least that an order's or a dose's amount can be taken for.
+func (c *overdoseCheck) read(written string) amount {
+	plain, _ := cutManner(written)
+	return cmp.Or(mostOf(plain, c.kg), product(plain))
+}
+
+// asks gives what an order asks for, in the terms of a limit.
+func (c *overdoseCheck) asks(o *order, l limit) amount {
+	switch {
+	case o.Shape == Infusion && l.daily:
+		return o.infusedInADay(o.Rate, c.kg)
+	case o.Shape == Infusion:
+		return amount{}
+	case l.daily:
+		return o.dailyAt(c.read(o.Dose))
+	}
+	return c.read(o.Dose)
+}
+
+func (c *overdoseCheck) ofOrder(o *order) (danger finding.Finding) {
+	for _, l := range c.limitsOf(o.name, o.Route) {
+		danger = cmp.Or(danger, c.passes(l, c.asks(o, l)))
+	}
+	return danger
+}
+
+// ofDose gives the first danger of a dose that is neither its order's nor answered.
+func (c *overdoseCheck) ofDose(d *dose) finding.Finding {
+	full, o := d.asOrdered(), d.order
+	for _, l := range slices.Concat(c.limitsOf(d.name, full.Route), c.orderedMaximums(d)) {
+		given, together := c.read(full.Dose), []*dose{d}
+		switch {
+		case o != nil && o.Shape == Infusion && l.daily:
+			given = o.infusedInADay(d.Rate, c.kg)
+		case o != nil && o.Shape == Infusion:
+			continue
+		case l.daily:
+			given, together = c.dayUpTo(d, l)
+		}
+		if danger := c.passes(l, given); danger.Text != "" && !c.accountedFor(d, together, l, given, danger) {
+			return danger
+		}
+	}
+	return finding.Finding{}
+}
+
+// accountedFor reports whether a dose's danger needs no hazard of its own. That is so if its order asks for as much, and
+// has the hazard or a reason. It is also so if a reason was given for this dose, for the last to be written of those that
+// count together, or for the order's later doses.
+func (c *overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
+	var ordered amount
+	if o := d.order; o != nil && !o.record.Struck && o.drugKey == d.name.key {
+		ordered = c.asks(o, l)
+		if given.comparableTo(ordered) && !given.exceeds(ordered) && c.ofOrder(o).Text != "" {
+			return true
+		}
+	}
+	last := slices.MaxFunc(together, func(a, b *dose) int { return byWriting(a.record, b.record) })
+	if answered(finding.AnswersIn(d.record, last.record), danger) {
+		return true
+	}
+	_, covered := d.order.answers().To(danger.Because(l.cause(c.kg), answeredFor(given, ordered).String()))
+	return covered
+}
+
+// orderedMaximums gives the daily maximums of the orders that stood for a dose's drug when it was given.
+func (c *overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
+	for _, o := range record.Tail(c.byDrug[d.name.key], record.LeastReach) {
+		if o.MaxDaily != "" && (o == d.order || d.name.key != "" && o.Time <= d.At && o.Current(d.At)) {
+			limits = append(limits, orderedMaximum(o.MaxDaily))
+		}
+	}
+	return limits
+}
+
+// dayUpTo gives how much counts towards a daily maximum in the short day that ends with a dose, and the last of those doses.
+func (c *overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
+	doses := c.dosesOf(d.name)
+	last, counted := slices.BinarySearchFunc(doses, d, byGiving)
+	if !counted {
+		return amount{}, nil
+	}
+	first := sort.Search(last, func(i int) bool { return doses[i].At > d.At-shortDay })
+	total := c.runningTotal(d.name, daily)
+	if total[last+1] == total[last] { // it adds nothing that is known
+		return amount{}, nil
+	}
+	return amount{total[last+1] - total[first], daily.most.unit}, record.Tail(doses[first:last+1], record.LeastReach)
+}
+
+// runningTotal gives, for each of a drug's doses and for their end, the sum of the earlier ones that count towards a maximum.
+func (c *overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
+	key := totalKey{strings.Join(slices.Concat(drug.counted, drug.measured()), "+"), daily.row, daily.route, daily.most.unit}
+	if total, known := c.totals[key]; known {
+		return total
+	}
+	counts := map[nameAndRoute]bool{}
+	total := []float64{0}
+	for _, d := range c.dosesOf(drug) {
+		sum, manner := total[len(total)-1], nameAndRoute{d.name, d.asOrdered().Route}
+		if _, known := counts[manner]; !known {
+			counts[manner] = d.isOnly(drug) && c.table.countsTowards(daily, d)
+		}
+		if given := c.read(d.asOrdered().Dose); counts[manner] && given.comparableTo(daily.most) {
+			sum += given.value
+		}
+		total = append(total, sum)
+	}
+	c.totals[key] = total
+	return total
+}

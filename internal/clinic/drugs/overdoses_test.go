@@ -1,0 +1,132 @@
+package drugs_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lifeboat/internal/service/english"
+)
+
+// Writes that are made with write have passed no form, as those of the API and FHIR have not.
+func wardWithMaximums(t *testing.T) *ward {
+	w := newWard(t)
+	w.table = "morphine | 10 mg | 0.2 mg/kg | 100 mg/day\nparacetamol | 4 g/day\n"
+	return w
+}
+
+func TestAnOverdoseThatPassedNoFormIsAHazard(t *testing.T) {
+	for name, test := range map[string]struct{ kind, body, want string }{
+		"a dose":         {"drug_dose", `{"drug":"morphine","dose":"50 mg"}`, "50 mg is over the site's maximum of 10 mg."},
+		"with its route": {"drug_dose", `{"drug":"Morphine inj","dose":"50 mg IV"}`, "50 mg is over"},
+		"in tablets":     {"drug_dose", `{"drug":"morphine","dose":"3 x 10 mg"}`, "30 mg is over"},
+		"an order":       {"drug_order", `{"drug":"morphine","dose":"50 mg"}`, "50 mg is over"},
+		"an order's day": {"drug_order", `{"drug":"paracetamol","dose":"1 g","every_h":4}`, "6000 mg in 24 hours"},
+		"an infusion":    {"drug_order", `{"drug":"morphine","rate":"20 mg/h"}`, "480 mg in 24 hours"},
+		"FHIR": {"drug_dose", `{"resourceType":"MedicationAdministration","status":"completed","medicationCodeableConcept":{"text":"morphine"},` +
+			`"dosage":{"dose":{"value":50,"unit":"mg"}}}`, "50 mg is over"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := wardWithMaximums(t)
+			id := w.write(test.kind, "%s", test.body)
+			alerts := w.chart().Alerts
+			if len(alerts) != 1 || !alerts[0].Hazard || !strings.Contains(english.Of(alerts[0].Text), test.want) {
+				t.Fatalf("the alerts are %+v, want a hazard with %q", alerts, test.want)
+			}
+			w.write("acknowledge", `{"alert":%q}`, alerts[0].ID)
+			w.expect("acknowledged", w.alerts(), "overdose")
+			w.write("correction", `{"target":%q}`, id)
+			w.expect("corrected", w.alerts(), "")
+		})
+	}
+}
+
+func TestOneDecisionCoversAnOrderOverAMaximumAndItsDoses(t *testing.T) {
+	w := wardWithMaximums(t)
+	order := w.write("drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.expect("one hazard", w.alerts(), "overdose")
+	w.write("acknowledge", `{"alert":%q,"decision":"tolerant","by":"Li"}`, w.chart().Alerts[0].ID)
+	w.wait(6 * time.Hour)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.expect("decided", w.alerts(), "")
+	w.wait(6 * time.Hour)
+	w.write("drug_dose", `{"order":%q,"dose":"30 mg"}`, order)
+	w.expect("more than was ordered", w.alerts(), "overdose")
+}
+
+func TestStoppingAnOrderEndsItsHazardOnlyIfNoDoseWasGiven(t *testing.T) {
+	for given, want := range map[bool]string{false: "", true: "overdose"} {
+		w := wardWithMaximums(t)
+		order := w.write("drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+		if given {
+			w.write("drug_dose", `{"order":%q}`, order)
+		}
+		w.write("drug_order", `{"stop":%q}`, order)
+		w.expect("stopped", w.alerts(), want)
+	}
+}
+
+func TestAReasonOnAFormLeavesNoHazardOfOverdose(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("vitals", `{"weight":60}`)
+	order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.answer("severe pain", "drug_dose", `{"drug":"morphine","dose":"20 mg","order":"none"}`)
+	w.write("vitals", `{"weight":58}`)
+	w.expect("alerts", w.alerts(), "")
+
+	for range 4 {
+		w.wait(4 * time.Hour)
+		w.write("drug_dose", `{"drug":"paracetamol","dose":"1 g"}`)
+	}
+	w.answer("from paper", "drug_dose", `{"drug":"paracetamol","dose":"1 g","at":%d}`, w.in(-14*time.Hour))
+	w.expect("a dose from paper that the form added up", w.alerts(), "")
+}
+
+func TestDosesThatAddUpToOverADailyMaximumAreAHazard(t *testing.T) {
+	w := wardWithMaximums(t)
+	for _, late := range []time.Duration{50, 0, 20, 0, 0, 45, 0, 0, 0, 0} {
+		w.write("drug_dose", `{"drug":"paracetamol","dose":"1 g","at":%d}`, w.in(late*time.Minute-time.Hour))
+		w.wait(6 * time.Hour)
+	}
+	w.expect("a fixed round, with some doses late", w.alerts(), "")
+	w.write("drug_dose", `{"drug":"Panadol","dose":"2 g"}`)
+	w.expect("a fifth gram", w.alerts(), "overdose")
+
+	w = newWard(t)
+	order := w.write("drug_order", `{"drug":"tramadol","dose":"100 mg","prn":true,"max_daily":"200 mg"}`)
+	for _, want := range []string{"", "", "overdose"} {
+		w.write("drug_dose", `{"order":%q}`, order)
+		w.expect("the order's own maximum", w.alerts(), want)
+		w.wait(5 * time.Hour)
+	}
+}
+
+func TestAWeightShowsAnEarlierDoseToHaveBeenAnOverdose(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("drug_dose", `{"drug":"morphine","dose":"4 mg"}`)
+	for _, step := range []struct{ kg, want string }{{"20", ""}, {"19", ""}, {"10", "overdose"}} {
+		w.wait(time.Minute)
+		w.write("vitals", `{"weight":%s}`, step.kg)
+		w.expect(step.kg+" kg", w.alerts(), step.want)
+	}
+	w.write("discharge", `{"outcome":"home"}`)
+	w.wait(48 * time.Hour)
+	w.write("register", `{"admit":true,"ward":"A"}`)
+	w.write("vitals", `{"weight":10}`)
+	w.expect("in a later stay", w.alerts(), "")
+}
+
+func TestAnInfusionIsHeldToADailyMaximum(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.finds("", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
+	w.finds("note limit.unchecked", "drug_order", `{"drug":"paracetamol","dose":"1 g","rate":"4 g/h"}`)
+	w.warns("This makes 120 mg in 24 hours", "drug_order", `{"drug":"morphine","rate":"5 mg/h"}`)
+	order := w.write("drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.expect("as ordered", w.alerts(), "")
+	w.warns("This makes 480 mg in 24 hours", "drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
+	w.write("drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
+	w.expect("turned up", w.alerts(), "overdose")
+}
