@@ -124,6 +124,7 @@ export function clockLines({ zone, clock }) {
   return [
     clock.correction !== 0 && t(wrong, { span: span(clock.correction), time: when(siteNow()) }),
     clock.dispute !== 0 && t("time.disputed", { span: span(clock.dispute) }),
+    clock.dispute === 0 && clock.lead > 0 && t("time.ahead", { span: span(clock.lead) }),
     clock.set_back && t("time.set_back"),
     otherZone && t("time.other_zone", { zone: site.timeZone }),
     zone && zone !== site.timeZone && t("time.unknown_zone", { zone }),

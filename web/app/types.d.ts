@@ -39,7 +39,7 @@ export interface Status {
   version: number;
   /** Grows whenever the site changes its own translations. */
   wording_size: number;
-  clock: { correction: number; dispute: number; set_back: boolean };
+  clock: { correction: number; dispute: number; lead: number; set_back: boolean };
   zone: string;
   news?: string[];
 }

@@ -123,7 +123,7 @@ func (b Brief) Doubted(d record.Doubt) Brief {
 	for _, due := range b.Due {
 		why, hiding := unseenDose(d, care{at: due.After, dosed: !due.Undosed}, due.At)
 		due.Why, due.Ask = why, whomToAsk(hiding)
-		if record.InFuture(due.Unstamped, d.Now) {
+		if record.InFuture(due.Unstamped, d.Now) || d.DueOnlyByLead(due.At) {
 			due.Why, due.At = cmp.Or(due.Why, WhyClock), min(due.At, d.Now)
 		}
 		if due.Why == "" {

@@ -196,6 +196,9 @@ func (o *Order) allowFor(d record.Doubt) {
 		o.doubt(WhyUnheard)
 		o.Ask = whomToAsk(hiding)
 	}
+	if d.DueOnlyByLead(cmp.Or(o.DueAt, o.NotBefore)) {
+		o.doubt(WhyClock)
+	}
 	if record.InFuture(o.unstamped, d.Now) {
 		o.doubt(WhyClock)
 		o.ExpectedAt = min(o.ExpectedAt, d.Now)

@@ -145,8 +145,10 @@ func (l *List) checkAmount(d *dose, who Patient) (found finding.List) {
 
 // lastDoseUnknown warns if the chart itself leaves in doubt when a drug was last given.
 func (l *List) lastDoseUnknown(d *dose) phrase.Phrase {
-	inFuture := func(other *dose) bool {
-		return other.Given && other.name.mayRepeat(d.name) && record.InFuture(other.record.Written(), d.record.Time)
+	lead := l.chart.Site.Doubt.Lead
+	misdated := func(other *dose) bool {
+		recent := lead != 0 && d.At-other.At >= d.leastApart() && d.At-lead-other.At < d.leastApart() // tooSoon has the nearer ones
+		return other.Given && other.name.mayRepeat(d.name) && (recent || record.InFuture(other.record.Written(), d.record.Time))
 	}
 	why := ""
 	if d.order != nil {
@@ -157,7 +159,7 @@ func (l *List) lastDoseUnknown(d *dose) phrase.Phrase {
 		return phrase.Label("warning.lastDoseUnknown", why)
 	case why == WhyUnfiled || why == WhyParted || why == WhyLost:
 		return phrase.Say("warning.mayHaveGiven")
-	case slices.ContainsFunc(l.doses, inFuture):
+	case slices.ContainsFunc(l.doses, misdated):
 		return phrase.Label("warning.lastDoseUnknown", WhyClock)
 	}
 	return ""

@@ -30,6 +30,13 @@ type Doubt struct {
 	CautionsOnly bool
 	// Now is the holder's time, if it may have records with no stamp.
 	Now int64
+	// Lead is how far that time may be ahead of the site's.
+	Lead int64
+}
+
+// DueOnlyByLead reports whether a time seems to have come, or nearly, but has not if the holder's clock is fast.
+func (d Doubt) DueOnlyByLead(at int64) bool {
+	return d.Lead != 0 && at > d.Now-d.Lead+OnTime.Milliseconds() && at <= d.Now+OnTime.Milliseconds()
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.

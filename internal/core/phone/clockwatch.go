@@ -26,6 +26,22 @@ func (w *clockWatch) observe(now clock.Now) {
 	w.last = now
 }
 
+// plainlyAhead is how far past another clock this one must be for that to matter to care.
+const plainlyAhead = 10 * time.Minute
+
+// ClockLead is how many milliseconds fast the phone's SiteTime may be, going by a server that disputes it or else by its
+// peers. It is zero for a clock that has run evenly since a server checked it, since a peer's is then the wrong one.
+func (p *Phone) ClockLead(now clock.Now) int64 {
+	lead := -p.ClockVerdict(now).Dispute
+	if peers := p.mesh.ViewAt(now).PeersTime(); peers != 0 && p.clockDoubts(now) != 0 {
+		lead = p.SiteTime(now) - peers
+	}
+	if lead < plainlyAhead.Milliseconds() {
+		return 0
+	}
+	return lead
+}
+
 // clockDoubts says why the phone cannot vouch for its SiteTime, if it cannot.
 func (p *Phone) clockDoubts(now clock.Now) event.Circumstances {
 	p.clockWatch.observe(now)

@@ -28,7 +28,7 @@ var (
 // doubtOfDoses says whether a colleague may have recorded a dose on a chart without this phone's knowing.
 func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 	engine := a.host.Status()
-	doubt := record.Doubt{Silences: a.silences(engine), Now: a.siteNow()}
+	doubt := record.Doubt{Silences: a.silences(engine), Now: a.siteNow(), Lead: a.clock(engine).Lead}
 	gathering := func(chain event.Entity) bool { return a.mayLackCare(chain, engine) }
 	if serving(engine) {
 		// The list of a server that was rebuilding says nothing of silences.

@@ -39,10 +39,12 @@ func (c *check) draft(d Draft) (checked Checked, err error) {
 	if err != nil {
 		return checked, err
 	}
-	if c.clock(c.host.Status()).SetBack {
+	clock := c.clock(c.host.Status())
+	if clock.SetBack {
 		d.Now = max(d.Now, c.siteNow()) // the page has only the phone's date
 	}
 	site := c.site()
+	site.Doubt.Lead = clock.Lead
 	draft := site.Draft(w, d.Now)
 	unitKey, _, err := c.checkUnit(draft, d.Label)
 	if err != nil {

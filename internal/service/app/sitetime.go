@@ -17,13 +17,14 @@ const setBack = 10 * time.Minute
 type Clock struct {
 	Correction int64 `json:"correction"` // what to add to it to get the site's time
 	Dispute    int64 `json:"dispute"`    // how far it is from the server's, if no third clock says which is right
+	Lead       int64 `json:"lead"`       // how fast it may still be, by the server or by colleagues' phones
 	SetBack    bool  `json:"set_back"`   // it is wrong, and there is no server to say by how much
 }
 
 func (a *App) clock(engine phone.Status) (c Clock) {
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
 		verdict := p.ClockVerdict(now)
-		c = Clock{Correction: verdict.Correction, Dispute: verdict.Dispute}
+		c = Clock{Correction: verdict.Correction, Dispute: verdict.Dispute, Lead: p.ClockLead(now)}
 		c.SetBack = !engine.Online && verdict.Dispute == 0 && p.SiteTime(now) < engine.AsOf-setBack.Milliseconds()
 	})
 	return c

@@ -94,6 +94,7 @@ func (v *View) onTable(p *peer, m *wire.Table) error {
 	if origin := m.Clock - v.clock.Milliseconds(); origin >= t.peersOrigin || v.clock-t.peersReadAt > peersClockLasts {
 		t.peersOrigin, t.peersReadAt = origin, v.clock
 	}
+	p.origin = m.Clock - v.time.Now.Milliseconds()
 	t.partial = t.partial || !t.relays
 	if v.hub && v.serverless && t.powered {
 		v.cfg.Table.Watch()
@@ -109,6 +110,17 @@ func (v *View) LatestTime(own int64) int64 {
 		return own
 	}
 	return max(own, v.tables.peersOrigin+v.clock.Milliseconds())
+}
+
+// PeersTime gives the site's time as the peer whose clock is furthest on has it, or zero if the phone is in touch with none.
+// Setting this phone's clock does not move it.
+func (v *View) PeersTime() (latest int64) {
+	for _, p := range v.peers {
+		if p.origin != 0 && v.InTouch() {
+			latest = max(latest, p.origin+v.time.Now.Milliseconds())
+		}
+	}
+	return latest
 }
 
 // sendTables tells relays of any change at once. A member that is none is told only along with the answer to its Watch.

@@ -156,6 +156,7 @@ type peer struct {
 	table       heard.Exchange
 	toldVersion int // the table's, when the peer was last offered its news
 	saidGoodbye bool
+	origin      int64 // the site's time when Time.Now read zero, as its last table had it; zero if none has come
 
 	calls waitingCalls
 	feed  feed   // what it subscribes to here
