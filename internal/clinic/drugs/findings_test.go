@@ -202,3 +202,12 @@ func TestAStoredTableKeepsANameThatTheFormularyHasSinceListed(t *testing.T) {
 	w.table = "Our fluid: saline, dextrose | 500 ml"
 	w.finds("danger limit.over", "drug_order", `{"drug":"dextrose","dose":"1 l"}`)
 }
+
+func TestADoseWithNoOrderIsAskedAboutWhileARecentDoseIsMissing(t *testing.T) {
+	w := newWard(t)
+	w.write("drug_dose", "")
+	w.wait(time.Hour)
+	w.finds("question warning.mayHaveGiven", "drug_dose", `{"drug":"morphine","dose":"5 mg"}`)
+	w.wait(4 * time.Hour)
+	w.finds("", "drug_dose", `{"drug":"morphine","dose":"5 mg"}`)
+}

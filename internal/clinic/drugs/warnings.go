@@ -150,6 +150,9 @@ func (l *List) lastDoseUnknown(d *dose) phrase.Phrase {
 		recent := lead != 0 && d.At-other.At >= d.leastApart() && d.At-lead-other.At < d.leastApart() // tooSoon has the nearer ones
 		return other.Given && other.name.mayRepeat(d.name) && (recent || record.InFuture(other.record.Written(), d.record.Time))
 	}
+	lost := func(r *record.Record) bool {
+		return r.Kind == record.KindDose && r.Missing && !r.Struck && max(d.At-r.Time, r.Time-d.At) < d.leastApart()
+	}
 	why := ""
 	if d.order != nil {
 		why = d.order.UnknownWhy
@@ -157,7 +160,7 @@ func (l *List) lastDoseUnknown(d *dose) phrase.Phrase {
 	switch {
 	case why == WhyReferred || why == WhyClock:
 		return phrase.Label("warning.lastDoseUnknown", why)
-	case why == WhyUnfiled || why == WhyParted || why == WhyLost:
+	case why == WhyUnfiled || why == WhyParted || why == WhyLost || d.order == nil && slices.ContainsFunc(l.chart.History, lost):
 		return phrase.Say("warning.mayHaveGiven")
 	case slices.ContainsFunc(l.doses, misdated):
 		return phrase.Label("warning.lastDoseUnknown", WhyClock)

@@ -50,11 +50,14 @@ func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	return phrase.Join(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
 }
 
-// allergyVerdict vouches for the allergies only if no missing record could add one, or restore one.
+// BearsOnAllergies reports whether a record of some kind could add an allergy to a chart, or restore one.
+func BearsOnAllergies(kind string) bool {
+	return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, kind)
+}
+
+// allergyVerdict vouches for the allergies only if no missing record bears on them.
 func allergyVerdict(missing History, d Doubt) phrase.Phrase {
-	doubtful := slices.ContainsFunc(missing, func(r *Record) bool {
-		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
-	})
+	doubtful := slices.ContainsFunc(missing, func(r *Record) bool { return BearsOnAllergies(r.Kind) })
 	switch {
 	case doubtful || d.CutReferral || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")

@@ -111,7 +111,7 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 	var partial, unheard bool
 	for _, entity := range who.Chains {
 		standing, named := c.judge(entity, engine)
-		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().ToFold(entity), isMissingAllergy)
+		lacks := c.partial(entity, named) || slices.ContainsFunc(c.files().ToFold(entity), mayHideAllergy)
 		if lacks || standing == checking || !named && c.mayHavePast(entity, engine) {
 			answered := c.consult(entity)
 			partial = partial || lacks
@@ -127,6 +127,26 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 		return []phrase.Phrase{notGathered}
 	case slices.ContainsFunc(who.Alerts, isOpenCutReferral):
 		return []phrase.Phrase{phrase.Say("lacks.cutReferral")}
+	case slices.ContainsFunc(who.Chains, c.mayOwnGap):
+		return []phrase.Phrase{phrase.Say("lacks.gaps")}
+	}
+	return c.doubtsOfBlindSpell(who.Alerts)
+}
+
+// mayOwnGap reports whether a server has said that a record which is missing, and is not written off, could be a chart's.
+// It asks again, since that record may have been found.
+func (c *check) mayOwnGap(entity event.Entity) bool {
+	sought := len(c.files().Sought(entity)) > 0
+	if sought {
+		c.consult(entity)
+	}
+	return sought
+}
+
+// doubtsOfBlindSpell repeats a chart's caution that records may have been lost with no trace, until somebody has checked it.
+func (c *check) doubtsOfBlindSpell(alerts []record.Alert) []phrase.Phrase {
+	if until := record.UncheckedUntil(alerts); until != 0 {
+		return []phrase.Phrase{phrase.Say("lacks.unchecked", "time", record.Site(c.site()).Clock(until))}
 	}
 	return nil
 }
@@ -144,8 +164,8 @@ func (c *check) beingGathered(entity event.Entity) bool {
 	return standing == rebuilding
 }
 
-func isMissingAllergy(e event.Entry) bool {
-	return e.Body == nil && record.KindOf(e.Kind) == record.KindAllergy
+func mayHideAllergy(e event.Entry) bool {
+	return e.Body == nil && record.BearsOnAllergies(record.KindOf(e.Kind))
 }
 
 // doubtsOfUnit says so if the phone cannot tell whether a unit has been used.
@@ -155,10 +175,11 @@ func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
 	if !used && c.lacksUnit(key, c.files().Card(unit(key)).Met) {
 		return []phrase.Phrase{partOfUnit}
 	}
-	if chains := append([]event.Entity{unit(key)}, u.Chains...); !used && clinic.AwaitsReview(chains, c.silences(c.host.Status())...) {
+	chains := append([]event.Entity{unit(key)}, u.Chains...)
+	if !used && (clinic.AwaitsReview(chains, c.silences(c.host.Status())...) || slices.ContainsFunc(chains, c.mayOwnGap)) {
 		return []phrase.Phrase{partOfUnit}
 	}
-	return nil
+	return c.doubtsOfBlindSpell(u.Alerts)
 }
 
 // lacksUnit reports whether the server may have records of a donation that the phone has not. Unless the bag has been

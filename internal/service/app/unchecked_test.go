@@ -65,6 +65,9 @@ func TestALostAllergyLeavesACautionUntilTheChartIsChecked(t *testing.T) {
 			if paper := ask[Paper](a, "paper", fmt.Sprintf("%q", key)); strings.Contains(string(paper.Lacks), "lacks.unchecked") != cautioned || !cautioned && paper.Lacks != "" {
 				t.Fatalf("the paper of %s says: %s", key, paper.Lacks)
 			}
+			if got := a.orderWarnings(key); strings.Contains(got, "may have been lost") != cautioned {
+				t.Fatalf("an order for %s draws %q", key, got)
+			}
 			return chart
 		}
 		expect("P-gone", false)
@@ -78,6 +81,9 @@ func TestALostAllergyLeavesACautionUntilTheChartIsChecked(t *testing.T) {
 		}
 		if bag := ask[UnitChart](a, "unit", `{"key":"U-1"}`); bag.Complete {
 			t.Errorf("a unit that was in stock says: %s", bag.Lacks)
+		}
+		if got := a.checkUnit(`{"number":"U-1","patient":"P-new"}`).Findings.Texts(); !strings.Contains(fmt.Sprint(got), "lacks.unchecked") {
+			t.Errorf("giving that unit draws %q", got)
 		}
 
 		a.write("P-allergic", "discharge", `"body":{"outcome":"home"}`)
