@@ -151,3 +151,24 @@ func TestABadTableIsRefusedWithItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildsHypothermiaOrHighFeverIsFlagged(t *testing.T) {
+	for _, c := range []struct {
+		age           string
+		flagged, well []float64
+	}{
+		{"2 days", []float64{33, 35.4, 39}, []float64{35.5, 38.9}},
+		{"3", []float64{35, 40}, []float64{35.1, 39.9}},
+		{"9", []float64{35, 40}, []float64{35.1, 39.9}},
+		{"15", []float64{35, 40}, []float64{35.1, 39.9}},
+	} {
+		for level, temperatures := range map[earlywarning.Level][]float64{earlywarning.Medium: c.flagged, "": c.well} {
+			for _, temp := range temperatures {
+				readings := earlywarning.Readings{"temp": {Reading: earlywarning.Reading{Sign: "temp", Value: temp}}}
+				if score := earlywarning.TableOf("").Score(identity.Identity{Age: c.age}, readings); score.Level != level || score.Points != 0 {
+					t.Errorf("age %s at %v °C: got %+v, want the level %q", c.age, temp, score, level)
+				}
+			}
+		}
+	}
+}
