@@ -21,7 +21,7 @@ func (s Site) checkDischarge(who person, draft *record.Record) (found finding.Li
 	if stays.Died(draft) || stays.OutcomeOf(draft) == "transferred" {
 		return found
 	}
-	for _, task := range tasks.Fold(who.History, who.stays.InLast).Recorded {
+	for _, task := range tasks.Fold(who.History, who.Relatives(), who.stays.InLast).Recorded {
 		if task.Kind == tasks.Tourniquet || task.Kind == tasks.Packs {
 			text := phrase.Label("warning.stillInPatient", phrase.Join(phrase.Colon, phrase.Label("task.open", task.Kind), task.Text))
 			found = append(found, finding.Danger(text))

@@ -27,7 +27,8 @@ func (p person) undecided(list *drugs.List) (open []OpenOffer) {
 	for i, offer := range offers {
 		offered, first := drugs.ReadOrder(offer.Order), offer.Origin == offer.Course
 		covers := func(o drugs.Order) bool {
-			return o.Course() == offer.Course && (o.Open() || o.Completed) && (first || drugs.SameOrder(o.Prescription, offered))
+			imported := record.HasID(offer.Course, o.ID) && drugs.SameOrder(o.Prescription, offered) // from its sender's export
+			return (o.Course() == offer.Course || imported) && (o.Open() || o.Completed) && (first || drugs.SameOrder(o.Prescription, offered))
 		}
 		continues := func(other record.Offer) bool { return other.Course == offer.Course && other.Origin != other.Course }
 		repeats := func(other record.Offer) bool {

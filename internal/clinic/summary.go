@@ -155,8 +155,10 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 		sum.Identity = identity.EitherOf(sum.Rivals)
-	} else {
+	} else if len(ageInDispute) > 0 {
 		identity.RaiseAge(in, ageInDispute)
+	} else {
+		identity.RaiseAge(in, identity.AgeDisputedBySender(p.History))
 	}
 	sum.Unsorted = p.Unsorted(in, Describe)
 	if own, _ := p.InDoubt(); len(blood.Groupings(own)) > 0 {
@@ -183,7 +185,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
 	sum.Attendants = p.attendants(sum)
-	sum.Open = tasks.Fold(p.History, p.stays.InLast)
+	sum.Open = tasks.Fold(p.History, p.Relatives(), p.stays.InLast)
 	if sum.Discharged == "" {
 		sum.Open.Offered = offersToDecide(p.undecided(list))
 	}

@@ -98,10 +98,53 @@ func overtaken(registrations record.History, last *record.Record, of func(*recor
 	return nil
 }
 
-// RaiseAge raises the registrations that Details found in dispute.
+// AgeDisputedBySender gives the cover of a referral whose sender could not tell the patient's age, while every later file says
+// the same and nobody here has given an age or a birth since.
+func AgeDisputedBySender(h record.History) (disputed record.History) {
+	settled := false
+	for _, r := range h.Of(record.KindReferralReceived, record.KindRegister) {
+		switch {
+		case r.Kind == record.KindRegister:
+			settled = settled || disputed != nil && r.Origin() == "" && (!words.IsUnknown(ageIn(r)) || !words.IsUnknown(birthIn(r)))
+		case len(sendersAges(r)) == 0:
+			disputed, settled = nil, false
+		case disputed == nil || !slices.Equal(sendersAges(r), sendersAges(disputed[0])):
+			disputed, settled = record.History{r}, false
+		}
+	}
+	if settled {
+		return nil
+	}
+	return disputed
+}
+
+func sendersAges(cover *record.Record) (ages []string) {
+	const most = 4 // two registrations have no more
+	for _, age := range record.Head(cover.Get(record.FieldDisputedAge).Array(), most) {
+		ages = append(ages, age.Str)
+	}
+	return ages
+}
+
+// DisputedAges gives the ages and births that a chart's alert is about, if it has one.
+func DisputedAges(timeline record.History, alerts []record.Alert) (ages []string) {
+	i := slices.IndexFunc(alerts, func(a record.Alert) bool { return a.Kind == record.AlertAge })
+	for _, r := range timeline {
+		if i >= 0 && slices.Contains(alerts[i].Events, r.ID) {
+			ages = append(append(ages, ageIn(r), birthIn(r)), sendersAges(r)...)
+		}
+	}
+	slices.Sort(ages)
+	return slices.DeleteFunc(slices.Compact(ages), func(age string) bool { return age == "" })
+}
+
+// RaiseAge raises the registrations that Details found in dispute, or the cover that tells of such a dispute.
 func RaiseAge(in *record.Inbox, disputed record.History) {
 	if len(disputed) > 0 {
 		in.Raise(record.AlertAge, phrase.Say("alert.age"), disputed, func(r *record.Record) phrase.Phrase {
+			if r.Kind == record.KindReferralReceived {
+				return phrase.Join(phrase.Colon, phrase.Say("referral.from", "site", r.Field("from")), phrase.List(phrase.Or, sendersAges(r)))
+			}
 			return phrase.Join(phrase.Comma, phrase.Label("register.age", ageIn(r)), phrase.Label("register.born", birthIn(r)))
 		})
 	}

@@ -14,24 +14,25 @@ import (
 // The fields of a record that a referral brought from another site. Such a record is called a copy.
 // A field that names a record gives its Identity.
 const (
-	FieldOrigin     = "referred_record" // names the original, in the same way at every site
-	FieldOriginSite = "referred_from"
-	FieldEnds       = "ends"              // names what the sender has stopped, closed or corrected by this record
-	FieldSaw        = "referred_saw"      // names the records of its kind that the original's author had seen
-	FieldCourse     = "referred_order"    // names the Course that an order, a dose or a stop is part of
-	FieldShape      = "referred_shape"    // the shape of the order that a dose was under
-	FieldSince      = "referred_since"    // when an offered order began at its sender
-	FieldNextDose   = "next_dose"         // on an order that continues one, the time that staff confirmed, or that they cannot tell
-	FieldDoubt      = "doubt"             // why the sender could not tell whether an offered order had been given
-	FieldReplaced   = "referred_replaced" // the details that a registration took the place of
-	FieldHazards    = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
-	FieldRecorder   = "referred_recorder" // who typed the original in the name of another
-	FieldNoPIN      = "referred_no_pin"   // true if its writer gave no PIN
-	FieldBehind     = "clock_behind"      // on a cover, the milliseconds by which its sender's clock had been slow
-	FieldMayBe      = "may_be"            // on a cover or a task, the wristbands of other charts that may be its patient's
-	FieldBalanced   = "referred_balanced" // true inside a transfusion or an operation that was in its site's fluid balance
-	FieldRestated   = "referred_restated" // true inside a transfusion that another record counts for
-	FieldFirst      = "referred_first"    // true on an arrival or a merge that was written on an empty chart
+	FieldOrigin      = "referred_record" // names the original, in the same way at every site
+	FieldOriginSite  = "referred_from"
+	FieldEnds        = "ends"              // names what the sender has stopped, closed or corrected by this record
+	FieldSaw         = "referred_saw"      // names the records of its kind that the original's author had seen
+	FieldCourse      = "referred_order"    // names the Course that an order, a dose or a stop is part of
+	FieldShape       = "referred_shape"    // the shape of the order that a dose was under
+	FieldSince       = "referred_since"    // when an offered order began at its sender
+	FieldNextDose    = "next_dose"         // on an order that continues one, the time that staff confirmed, or that they cannot tell
+	FieldDoubt       = "doubt"             // why the sender could not tell whether an offered order had been given
+	FieldReplaced    = "referred_replaced" // the details that a registration took the place of
+	FieldHazards     = "referred_hazards"  // the kind of each hazard that a transfusion had, and any decision
+	FieldRecorder    = "referred_recorder" // who typed the original in the name of another
+	FieldNoPIN       = "referred_no_pin"   // true if its writer gave no PIN
+	FieldBehind      = "clock_behind"      // on a cover, the milliseconds by which its sender's clock had been slow
+	FieldDisputedAge = "disputed_age"      // on a cover, the ages and births that its sender's records disagree about
+	FieldMayBe       = "may_be"            // on a cover or a task, the wristbands of other charts that may be its patient's
+	FieldBalanced    = "referred_balanced" // true inside a transfusion or an operation that was in its site's fluid balance
+	FieldRestated    = "referred_restated" // true inside a transfusion that another record counts for
+	FieldFirst       = "referred_first"    // true on an arrival or a merge that was written on an empty chart
 )
 
 // Origin names the record at another site that this one is a copy of. It is empty for the site's own records.
@@ -135,6 +136,9 @@ func (h History) markRepeats(struck map[event.ID]bool) {
 
 // OriginalID is the id of the record that this one is a copy of, or else its own.
 func (r *Record) OriginalID() event.ID { return cmp.Or(idIn(Original(r.Origin())), r.ID) }
+
+// HasID reports whether an origin names a record that has some id at its own site.
+func HasID(origin string, id event.ID) bool { return idIn(origin) == id }
 
 // idIn gives the id that an original has at its own site. It is zero if the origin has a suffix.
 func idIn(origin string) (id event.ID) {

@@ -86,8 +86,8 @@ type Open struct {
 }
 
 // Fold reads a chart's tasks and operations. Those of an earlier stay count only for what is still in the patient, or
-// is still to be operated on. Vital signs count only in the last stay.
-func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open) {
+// is still to be operated on. Vital signs count only in the last stay. The relatives are as for RaiseParted.
+func Fold(chart, relatives record.History, inLastStay func(*record.Record) bool) (open Open) {
 	type closing struct {
 		kind   string
 		record event.ID
@@ -114,7 +114,7 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 			open.Recorded = append(open.Recorded, newTask(r, KindOf(r), r.Field("text"), careTime(r), "due"))
 		}
 	}
-	for _, r := range unlessResultStruck(answers, chart) {
+	for _, r := range unlessResultGone(answers, chart, relatives) {
 		done[closing{KindOf(r), ClosedBy(r)}] = true
 	}
 	// A referral that brings a patient back restates the tasks that they left with. Each is still one task.
@@ -134,12 +134,17 @@ func Fold(chart record.History, inLastStay func(*record.Record) bool) (open Open
 	return open
 }
 
-// unlessResultStruck leaves out each record with FieldAnswered whose result is on the chart, and is struck in every copy.
-func unlessResultStruck(answers, chart record.History) record.History {
+// unlessResultGone leaves out each record with FieldAnswered whose result has come, and is struck or split off in every copy.
+func unlessResultGone(answers, chart, relatives record.History) record.History {
 	if len(answers) == 0 {
 		return nil
 	}
 	stands := map[event.ID]bool{}
+	for _, r := range relatives {
+		if r.IsReport() {
+			stands[r.OriginalID()] = false
+		}
+	}
 	for _, r := range chart {
 		if r.IsReport() {
 			stands[r.OriginalID()] = stands[r.OriginalID()] || !r.Struck

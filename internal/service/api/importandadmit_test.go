@@ -8,12 +8,11 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/service/referral"
 )
 
 // An evacuation pack is a referral for each patient.
-func TestAPatientWhoComesInAnExportAndInAReferralHasOneChartOrAnAlert(t *testing.T) {
+func TestAPatientWhoComesInAnExportAndInAReferralHasOneChart(t *testing.T) {
 	t.Parallel()
 	from, to := newSite(t, 3, server.Config{}), newSite(t, 3, server.Config{})
 	from.write(0, line("P-1", "register", `{"name":"Amal","ward":"A","age":"30"}`))
@@ -30,5 +29,7 @@ func TestAPatientWhoComesInAnExportAndInAReferralHasOneChartOrAnAlert(t *testing
 	})
 	board := to.expect(request{path: v1 + "board"}, http.StatusOK, nil).Body.String()
 	charts, alerts := gjson.Get(board, "patients.#").Int(), gjson.Get(board, "patients.#.alerts|@flatten|#").Int()
-	knownbug.Expect(t, "N3757", charts == 1 || alerts > 0, "she has %d charts, with no alert", charts)
+	if charts != 1 || alerts != 0 {
+		t.Errorf("she has %d charts, with %d alerts", charts, alerts)
+	}
 }

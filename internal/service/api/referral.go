@@ -15,6 +15,10 @@ func (a *api) refer(w http.ResponseWriter, r *http.Request) error {
 	if err := reply.Decode(w, r, &request); err != nil {
 		return err
 	}
+	var err error
+	if request.By, err = a.writer(r); err != nil {
+		return err
+	}
 	made, err := control.Refer(r.Context(), a.host, request)
 	if err != nil {
 		return referralRefusal(err)

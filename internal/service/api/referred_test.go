@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestAPatientWhomTheServerRefersIsListedUntilDischarged(t *testing.T) {
@@ -30,5 +29,9 @@ func TestAPatientWhomTheServerRefersIsListedUntilDischarged(t *testing.T) {
 		}
 		return ""
 	})
-	knownbug.Expect(t, "N3852", strings.Contains(listed, "P-1"), "of P-1 and P-2, the report lists %s", listed)
+	if !strings.Contains(listed, "P-1") {
+		t.Errorf("of P-1 and P-2, the report lists %s", listed)
+	}
+	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, http.StatusOK, nil)
+	s.await(v1+"charts/patient/P-1", fields{`timeline.#(kind=="referral")#|#`: "1"})
 }

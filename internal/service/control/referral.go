@@ -36,6 +36,8 @@ type ReferRequest struct {
 	Patient string `json:"patient"`
 	Sender  string `json:"sender"`
 	referral.Letter
+	// By is the hash of the token that asked, or zero for a command at the server.
+	By event.Hash `json:"-"`
 }
 
 // check refuses text that is far longer than a letter, since it goes on the receiver's chart and papers.
@@ -204,7 +206,12 @@ func referUnder(ctx context.Context, backend cases.Backend, request ReferRequest
 	}
 	if err == nil {
 		chart := event.Entity{Type: record.PatientType, Key: made.Wristband}
-		err = backend.Do(ctx, func(s *server.Server) { s.LogAccess(access.Exported, chart, "referral") })
+		err = backend.Do(ctx, func(s *server.Server) {
+			s.LogAccess(access.Exported, chart, "referral")
+			if key, w, wanted := referral.Note(patient, contents.Cover); wanted {
+				_, _ = s.SubmitAs(request.By, key, w) // a mirror or a closed mission takes no write, and the ambulance still needs its file
+			}
+		})
 	}
 	english.Fill(&made)
 	return made, badIfRefused(err)

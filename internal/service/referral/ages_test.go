@@ -1,6 +1,11 @@
 package referral
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"lifeboat/internal/service/english"
+)
 
 func TestALaterFileLeavesABirthThatItsSenderNeverSaw(t *testing.T) {
 	r, _ := newRegion(t)
@@ -23,4 +28,22 @@ func TestABirthThatTheSenderPutsBackArrives(t *testing.T) {
 	r.write(r.a, "P", "register", `{"born":"2019-01-01"}`)
 	r.send(r.a, "P", r.b)
 	r.b.expect("age, birth and alerts", []any{r.b.chart("P").Age, r.b.chart("P").Born, r.b.alerts("P")}, "[ 2019-01-01 [referral]]")
+}
+
+func TestAnAgeInDisputeTravels(t *testing.T) {
+	r, _ := newRegion(t)
+	r.write(r.a, "P", "register", `{"age":"37","born":"2019-01-01"}`)
+	r.a.expect("at the sender", r.a.alerts("P"), "[age]")
+	r.send(r.a, "P", r.b)
+	r.b.expect("at the receiver", r.b.alerts("P"), "[age]")
+	r.b.expect("its words", strings.Contains(english.Of(r.b.chart("P").Alerts[0].Text), "2019-01-01 or 37"), true)
+	r.send(r.b, "P", r.c)
+	r.c.expect("at the next site", r.c.alerts("P"), "[age]")
+
+	r.write(r.b, "P", "register", `{"age":"37"}`)
+	r.b.expect("once staff there have given it", r.b.alerts("P"), "[]")
+	r.send(r.a, "P", r.b)
+	r.b.expect("after another file with the same dispute", r.b.alerts("P"), "[]")
+	r.send(r.b, "P", r.c)
+	r.c.expect("after a file that settles it", r.c.alerts("P"), "[]")
 }

@@ -55,6 +55,8 @@ type Cover struct {
 	Lacks       []string `json:"lacks,omitempty"`
 	// Orders were open at the sender. They are offered to the receiver's staff, who decide whether to continue each.
 	Orders []Line `json:"orders,omitempty"`
+	// DisputedAge has the ages and births that the sender's records disagree about. The patient's details give only one.
+	DisputedAge []string `json:"disputed_age,omitempty"`
 	// Hazards are those of transfusions that nobody has decided about.
 	Hazards []Hazard `json:"hazards,omitempty"`
 }

@@ -2,12 +2,15 @@ package referral
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"slices"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/flowsheet"
+	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
@@ -151,6 +154,22 @@ func letterIn(records record.History) Letter {
 	return Letter{To: r.Field("to"), Reason: r.Field("reason"), Contact: r.Field("contact"), ContactThere: r.Field("contact_there"), Transport: r.Field("transport")}
 }
 
+// Note gives the record that says on the sender's own chart that a patient in care has been referred, as the app's form does.
+// It is not wanted if the same letter is there, with no care since. Its key is the same until the chart has another record.
+func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted bool) {
+	last := p.LastStay.Records.Of(record.KindReferral).Last()
+	caredFor := func(r *record.Record) bool { return stays.ShowsPresence(r) && r.CareTime() > last.CareTime() }
+	if p.Discharged != "" || last != nil && LetterOf(p) == cover.Letter && !slices.ContainsFunc(p.LastStay.Records, caredFor) {
+		return "", event.Write{}, false
+	}
+	l := cover.Letter
+	body := bodyOf(fields{
+		"to": l.To, "reason": l.Reason, "transport": l.Transport, "contact": l.Contact, "contact_there": l.ContactThere, "by": cover.Sender, "stay": p.Stay,
+	})
+	w := event.Write{Entities: []event.Entity{{Type: record.PatientType, Key: cover.Wristband}}, Kind: record.KindReferral, Body: body}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "referred %q %d %s", cover.Wristband, p.Records, body))), w, true
+}
+
 // ofThisStay gives the records of the latest stay that may travel.
 func (g *gatherer) ofThisStay() record.History {
 	return slices.DeleteFunc(slices.Clone(g.patient.LastStay.Records), func(r *record.Record) bool { return g.own[r.ID] == nil })
@@ -167,6 +186,7 @@ func (g *gatherer) addLetter() {
 func (g *gatherer) addArrival() {
 	p := g.patient
 	g.Arrival = Line{Origin: g.id.origin(p.Stay) + record.Arrival, Kind: record.KindRegister, Body: bodyOf(detailsOf(p.Identity))}
+	g.Cover.DisputedAge = identity.DisputedAges(p.Timeline, p.Alerts)
 	for _, cover := range record.History(p.Timeline).Of(record.KindReferralReceived) {
 		for _, key := range append(cover.Get(fieldWristbands).Array(), cover.Get("wristband").Array()...) {
 			g.Former = record.Head(appendNew(g.Former, key.Str), mostWristbands)

@@ -1,6 +1,7 @@
 package referral
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"slices"
@@ -45,7 +46,8 @@ type Intake struct {
 
 	placing
 	contents      Contents
-	site          siteID
+	site          siteID // names the chart's own records; see Receiver.nameOfOwn
+	self          siteID // the receiver's
 	here          index
 	open          []tasks.Task
 	elsewhere     map[string]bool // the originals that staff here have given to another patient
@@ -65,14 +67,45 @@ type Receiver struct {
 	Knows   func(wristband string) bool
 	Now     int64 // the site's time, in Unix milliseconds
 	Answers Answers
+
+	id siteID // as nameOfOwn gives it
+}
+
+// nameOfOwn gives the site under whose name a file has the records that are the receiver's own. That is the receiver,
+// unless it has imported the sender's export, and so has the very registration that the file tells of.
+func (to Receiver) nameOfOwn(c Contents) (siteID, error) {
+	sent := map[string]Line{}
+	for _, l := range c.History {
+		if l.Kind == record.KindRegister {
+			sent[l.Origin] = l
+		}
+	}
+	imported := func(r *record.Record) bool {
+		l, named := sent[c.sender().abroad(r.Identity())]
+		return named && r.Origin() == "" && l.At == r.At() && bytes.Equal(bodyOf(fields{"body": l.Body}), bodyOf(fields{"body": r.Body}))
+	}
+	for _, key := range c.worn() {
+		p, err := to.Site.Patient(key)
+		if err != nil {
+			return "", err
+		}
+		if slices.ContainsFunc(p.Timeline, imported) {
+			return c.sender(), nil
+		}
+	}
+	return idOf(to.Key), nil
 }
 
 // Plan finds the patient's chart at the receiving site, and what it lacks of a referral. It writes nothing.
 func Plan(to Receiver, c Contents) (in Intake, err error) {
-	in = Intake{Cover: c.Cover, Text: c.Cover.Says(), Offers: []phrase.Phrase{}, contents: c, site: idOf(to.Key), Records: len(c.lines())}
+	in = Intake{Cover: c.Cover, Text: c.Cover.Says(), Offers: []phrase.Phrase{}, contents: c, self: idOf(to.Key), Records: len(c.lines())}
 	if err := cmp.Or(c.check(), to.Answers.check()); err != nil {
 		return in, err
 	}
+	if to.id, err = to.nameOfOwn(c); err != nil {
+		return in, err
+	}
+	in.site = to.id
 	if in.placing, err = to.place(c); err != nil {
 		return in, err
 	}
@@ -92,7 +125,7 @@ func Plan(to Receiver, c Contents) (in Intake, err error) {
 		in.ahead = c.Cover.Made - to.Now
 	}
 	in.dead = in.chart.Discharged == stays.OutcomeDied && !c.showsLifeAfter(in.chart.LastStay.Discharge.At())
-	in.behind = c.slowBy(in.site, to.Now)
+	in.behind = c.slowBy(in.self, to.Now)
 	in.Patient, in.Notice = keyOfChart(in.chart), phrase.Join(" ", in.notice, phrase.When(in.older, phrase.Say("referral.older")),
 		phrase.When((!in.newest || in.dead) && !in.chart.InCare(), phrase.Say("referral.hasLeft")), phrase.When(in.ahead != 0, clinic.ClockAhead(in.ahead)+"."),
 		phrase.When(in.behind != 0, clinic.ClockBehind(in.behind)+"."))

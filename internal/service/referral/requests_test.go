@@ -126,3 +126,43 @@ func TestARequestWhoseResultIsStruckStaysOpen(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestWhoseResultIsSplitOffIsOpenAtBothSites(t *testing.T) {
+	for _, sentFirst := range []bool{false, true} {
+		from, to := newHospital(t, "Ridgeback"), newHospital(t, "Harbour")
+		from.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A"}`)
+		from.Write(1, "Q", "register", `{"name":"Sara Ali","admit":true,"ward":"A"}`)
+		request := from.Write(1, "P", "task", `{"task":"lab","tests":["Crossmatch"]}`)
+		send := func() {
+			to.Now = from.Now
+			to.admit(from.refer("P"))
+			from.Now = to.Now
+		}
+		if sentFirst {
+			send()
+		}
+		result := from.Write(1, "P", "lab_panel", `{"results":{"Crossmatch":"4 units"},"request":%q}`, request)
+		send()
+		from.Write(1, "P Q", "split", `{"into":"Q","records":[%q]}`, result)
+		from.expect("at the sender", from.requests(), []string{"lab[Crossmatch]"})
+		send()
+		to.expect("at the receiver", to.requests(), []string{"lab[Crossmatch]"})
+		to.expect("its copy of the result is raised", slices.Contains(to.alerts("P"), record.AlertReferral), true)
+	}
+}
+
+func TestARequestStaysOpenIfTheReceiverSplitsOffItsCopyOfTheResult(t *testing.T) {
+	from, to := newHospital(t, "Ridgeback"), newHospital(t, "Harbour")
+	from.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A"}`)
+	request := from.Write(1, "P", "task", `{"task":"lab","tests":["Crossmatch"]}`)
+	to.Now = from.Now
+	to.admit(from.refer("P"))
+	from.Write(1, "P", "lab_panel", `{"results":{"Crossmatch":"4 units"},"request":%q}`, request)
+	to.admit(from.refer("P"))
+	to.Write(1, "Q", "register", `{"name":"Sara Ali","admit":true,"ward":"A"}`)
+	to.Write(1, "P Q", "split", `{"into":"Q","records":[%q]}`, record.History(to.chart("P").Timeline).Of(record.KindLabs).Last().ID)
+	to.expect("after the split", to.requests(), []string{"lab[Crossmatch]"})
+	from.Now = to.Now
+	to.admit(from.refer("P"))
+	to.expect("after a later file", to.requests(), []string{"lab[Crossmatch]"})
+}

@@ -36,7 +36,7 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 	if err != nil {
 		return at, err
 	}
-	theirs, doubted = at.ask(idOf(to.Key), c, to.Answers, theirs, doubted, strangers)
+	theirs, doubted = at.ask(to.id, c, to.Answers, theirs, doubted, strangers)
 	worn, err := to.Site.Patient(c.Cover.Wristband)
 	if err != nil {
 		return at, err
@@ -59,7 +59,7 @@ func (to Receiver) place(c Contents) (at placing, _ error) {
 		}
 	}
 	for _, p := range doubted {
-		key := idOf(to.Key).sharedWristband(p, c.likeness())
+		key := to.id.sharedWristband(p, c.likeness())
 		at.doubted = append(at.doubted, key)
 		at.notice = phrase.Join(" ", at.notice, phrase.When(len(theirs) == 0, clinic.MayBeOnePerson(key)+"."))
 	}
@@ -128,7 +128,7 @@ func (to Receiver) search(c Contents) (theirs, doubted, strangers []*clinic.Pati
 			if err != nil {
 				return nil, nil, nil, err
 			}
-			likenesses[p] = idOf(to.Key).likeness(p, others)
+			likenesses[p] = to.id.likeness(p, others)
 			v := compare(file, likenesses[p])
 			found[v] = append(found[v], p)
 			keys = appendNew(keys, leadsFrom(p)...)
@@ -138,7 +138,7 @@ func (to Receiver) search(c Contents) (theirs, doubted, strangers []*clinic.Pati
 	confirmed := slices.DeleteFunc(slices.Concat(found[disputed], found[unrelated]), func(p *clinic.Patient) bool { return to.Answers.about(p) != Same })
 	for _, p := range slices.Concat(found[identical], found[described], found[joined]) {
 		apart := func(own *clinic.Patient) bool {
-			return parted(own, p) || toldApart(likenesses[own], likenesses[p]) || idOf(to.Key).toldFrom([]*clinic.Patient{own}, p)
+			return parted(own, p) || toldApart(likenesses[own], likenesses[p]) || to.id.toldFrom([]*clinic.Patient{own}, p)
 		}
 		if answer := to.Answers.about(p); answer != "" && answer != Same || slices.ContainsFunc(slices.Concat(confirmed, theirs), apart) {
 			found[disputed] = append(found[disputed], p)

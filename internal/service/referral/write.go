@@ -182,7 +182,7 @@ func (w *writer) takeHistory(l Line) {
 	known := w.used[name] || w.used[copyName{l.Origin, l.Kind}]
 	switch {
 	case l.withdraws():
-		known = known || withdrawer(l.Origin) == w.site || slices.ContainsFunc(w.here.withdrawals[original], func(r *record.Record) bool {
+		known = known || withdrawer(l.Origin) == w.self || slices.ContainsFunc(w.here.withdrawals[original], func(r *record.Record) bool {
 			return withdrawer(r.Origin()) == withdrawer(l.Origin) && w.site.abroad(r.Field(record.FieldEnds)) == l.Ends
 		})
 	case !record.OfFile(l.Origin):
