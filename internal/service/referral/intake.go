@@ -173,7 +173,10 @@ func (in *Intake) readCharts(site clinic.Site) error {
 	others, err := relatives(site, in.chart)
 	for _, other := range others {
 		for _, r := range other.Timeline {
-			if original := in.site.original(r); !in.here.originals[original] && !r.IsWithdrawal() {
+			original := in.site.original(r)
+			// The closing of a request shares its result's original, and stays behind when that is split off.
+			splitOff := r.IsReport() && len(in.here.facts[fact{original: original, kind: r.Kind}]) == 0
+			if (splitOff || !in.here.originals[original]) && !r.IsWithdrawal() {
 				in.elsewhere[original] = true
 			}
 		}
