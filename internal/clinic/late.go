@@ -86,11 +86,19 @@ func missedBy(k record.Knowledge, holdings roster.Holdings, laterTerms record.Hi
 		if k.Saw(next, old) || old.Kind != record.KindAllergy && next.Time-old.Time >= record.DoseMatters.Milliseconds() {
 			break
 		}
-		if offline(next) || next.SlowToArrive() || !holdings.Had(next.Place().Term, old.Position) {
+		if offline(next) || next.SlowToArrive() || !holdings.Had(next.Place().Term, old.Position) && !serverHad(next, old) {
 			return next
 		}
 	}
 	return nil
+}
+
+// serverHad reports whether an outside write says that its server held an earlier record. It names only the newest terms, but
+// their openings told that server of the older ones.
+func serverHad(outside, old *record.Record) bool {
+	known := outside.Entry.Seen.Essential
+	return outside.Entry.Fields.WrittenWhile(event.NothingLacked) &&
+		(known.Has(old.Position) || len(known) == event.SeenTerms && old.Position.Term < known[0].Term)
 }
 
 // courses sorts doses by drug, with those given apart from those withheld. In each course the latest comes first.

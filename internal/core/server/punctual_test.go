@@ -7,7 +7,6 @@ import (
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -91,5 +90,7 @@ func TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack(t *testing.T) {
 		s.run(5 * time.Second)
 		s.expect(server.Whole, 2)
 	})
-	knownbug.Expect(t, "N3100", late == 0, "%d records are late, which the server had when the dose came", late)
+	if late != 0 {
+		t.Errorf("%d records are late, which the server had when the dose came", late)
+	}
 }

@@ -153,6 +153,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 		s.openTerm()
 	}
 	e.Seen = s.writes.sequencer.Reached()
+	s.markIfNothingLacked(&e, w.Circumstances())
 	at := s.place(e)
 	s.Commit()
 	s.relay.NoteOutside(&e, at)
