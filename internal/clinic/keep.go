@@ -60,14 +60,23 @@ func keepEvidence(history []event.Entry, keep []bool) {
 	record.KeepClockWitnesses(history, keep)
 }
 
-// keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs. It also marks
+// keepReturns marks the records that begin a stay, date its end or are under To sort, even if they are only vital signs. It also marks
 // those that phones passed to each other with no server, whose edges show what came before a discharge.
 func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
 	if !slices.ContainsFunc(history, isDischarge) {
 		return
 	}
-	p, _ := siteOf(entity, history).Find(entity.Key) // reading cannot fail
+	site := siteOf(entity, history)
+	who, _ := site.person(entity.Key) // reading cannot fail
+	p, _ := site.outline(who)
 	needed := map[event.ID]bool{}
+	for _, stay := range who.stays.Stays {
+		if stay.Ending != nil {
+			for _, r := range stay.Ending.Witnesses {
+				needed[r.ID] = true
+			}
+		}
+	}
 	for _, stay := range p.Stays {
 		needed[stay.ID] = true
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 )
 
 // daysOf gives the beds and outcomes of 1 to 4 March, each day's with what it lists as not counted.
@@ -159,6 +158,7 @@ func TestADepartureAfterOnlyVitalSignsIsNotDatedByTheFirst(t *testing.T) {
 	s.Now = at(4, 10, 0)
 	s.Write(1, "P", "vitals", `{"pulse":120}`)
 	s.Write(1, "P", "discharge", `{"outcome":"transferred"}`)
-	got := daysOf(s)
-	knownbug.Expect(t, "N3850", strings.HasSuffix(got, "39"), "the days are %q", got)
+	if got := daysOf(s); !strings.HasSuffix(got, "39") {
+		t.Errorf("the days are %q", got)
+	}
 }
