@@ -54,7 +54,7 @@ func unseenDose(d record.Doubt, after care, due int64) (why string, hiding []sil
 		}
 	}
 	switch {
-	case d.Offline:
+	case d.Offline, d.EarlierStay && !after.dosed:
 		why = WhyOffline
 	case d.Rebuilding && d.Since == 0:
 		why = WhyRebuilding

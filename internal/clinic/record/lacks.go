@@ -20,6 +20,8 @@ type Doubt struct {
 	Live phrase.Phrase
 	// Silences is the phones that may hold doses which the holder lacks.
 	Silences []silence.Silence
+	// EarlierStay says that the holder may lack a stay that has only just ended, and so a dose before each order's first.
+	EarlierStay bool
 	// Held says that some of the chart's records await review.
 	Held bool
 	// UncheckedUntil is as the function of that name gives it for the chart's alerts.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -248,10 +249,22 @@ func (c *check) knownDoubt(dose *record.Record, who clinic.Summary) phrase.Phras
 		c.renewList(engine)
 		return dosesNotGathered
 	}
+	if doubt.EarlierStay && !c.hasHad(who.Key, dose) {
+		return phrase.Join(" ", phrase.Say("warning.earlierStay"), mayHaveGiven)
+	}
 	if hiding := c.hidingDose(dose, who.Key, doubt); len(hiding) > 0 {
 		return phrase.Join(" ", cmp.Or(c.nameUnheard(hiding), phoneUnheard), mayHaveGiven)
 	}
 	return ""
+}
+
+// hasHad reports whether a chart shows that a draft's drug has been given, under its order or by its name.
+func (a *App) hasHad(patient string, dose *record.Record) bool {
+	p, _ := a.site().Patient(patient) // reading the chart cache cannot fail
+	order := drugs.OrderOf(dose)
+	return slices.ContainsFunc(p.Doses, func(d drugs.Dose) bool {
+		return d.Given && (order != event.ID{} && d.Order == order || d.Drug != "" && strings.EqualFold(d.Drug, dose.Field("drug")))
+	})
 }
 
 // unanswered gives the phones that were called and have not answered, but for those whose silence has been allowed for.

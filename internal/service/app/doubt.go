@@ -3,6 +3,7 @@ package app
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
@@ -11,6 +12,7 @@ import (
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/format/post"
+	"lifeboat/internal/format/runstore"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -35,8 +37,23 @@ func (a *App) doubtOfDoses(chains []event.Entity) record.Doubt {
 		doubt.Rebuilding = a.assurance(engine).Term != engine.Term || slices.ContainsFunc(chains, gathering)
 	} else {
 		doubt.Offline = !a.inTouch() || a.unposted(chains, engine) != ""
+		doubt.EarlierStay = slices.ContainsFunc(chains, func(chain event.Entity) bool { return a.mayLackRecentStay(chain, engine) })
 	}
 	return doubt
+}
+
+// mayLackRecentStay reports whether a patient who seems new may have left so lately that a dose of that stay still counts.
+// Most phones have read none of the site's old history, but all that is recent. A stored run dates whatever came before it.
+func (a *App) mayLackRecentStay(chain event.Entity, engine phone.Status) (may bool) {
+	const recent = 12 * time.Hour
+	unread := a.files().LastUncarded()
+	if unread.Seq == 0 || !a.mayHavePast(chain, engine) {
+		return false
+	}
+	longAgo := (a.siteNow() - recent.Milliseconds()) / 1000
+	datesIt := func(it runstore.Item) bool { return it.Time < longAgo && !it.Span.Last().Before(unread) }
+	a.host.Do(func(p *phone.Phone, _ clock.Now) { may = !slices.ContainsFunc(p.RunStore().Items(), datesIt) })
+	return may
 }
 
 // drugsOnLine gives what a line of the board may say is due. While the phone catches up, a line may lack a dose that its chart has.

@@ -9,7 +9,6 @@ import (
 
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -154,14 +153,56 @@ func TestOnlyAReturningPatientsDoseWaitsForTheOldPages(t *testing.T) {
 }
 
 func TestAReturningPatientsDoseIsNotPlainlyDueInAnOutage(t *testing.T) {
-	var state string
 	synctest.Test(t, func(t *testing.T) {
 		w := newReturnWard(t)
 		w.admit("P-1")
-		if got := w.dropped.doseOnBoard("P-1"); got != "in doubt" {
-			t.Errorf("a phone that has dropped the chart has the dose as %q", got)
+		w.expectDoses("with no server", map[string]string{"P-1": "in doubt", "P-stayed": "due"})
+		if got := w.stranger.warningsOn("P-1", morphineDose); len(got) == 0 {
+			t.Error("the form of a phone that never met the earlier stay does not warn")
 		}
-		state = w.stranger.doseOnBoard("P-1")
+		w.admit("P-new")
+		if got := w.dropped.doseOnBoard("P-new"); got != "due" {
+			t.Errorf("a phone that has read every position has a new patient's dose as %q", got)
+		}
 	})
-	knownbug.Expect(t, "N2602", state != "due", "a phone that never met the earlier stay has the dose as %q", state)
+}
+
+// A phone that joins is sent only the last day, so most have never read a mission's first days.
+func TestANewPatientsDoseIsDueInAnOutageOnAPhoneThatHasReadAllThatIsRecent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &returnWard{testSite: newTestSite(t, returnPageSize)}
+		var keepers []offline
+		for n := range 8 {
+			keepers = append(keepers, w.enrol(fmt.Sprint("keeper-", n), fmt.Sprint("ward-", n%2)))
+		}
+		for _, wait := range []time.Duration{60 * time.Hour, 14 * time.Hour, time.Minute} {
+			w.writeAll(10*returnPageSize, func(int) event.Write {
+				return event.Write{Entities: []event.Entity{{Type: "stores", Key: rand.Text()}}, Kind: "note", Body: []byte(`{}`)}
+			})
+			useAll(time.Minute, keepers...)
+			for _, a := range keepers {
+				a.Close()
+			}
+			w.stop()
+			time.Sleep(wait)
+			w.start()
+			for n, a := range keepers {
+				keepers[n] = w.open(Config{Store: a.records, Cache: a.cache})
+			}
+			useAll(10*time.Second, keepers...)
+		}
+		w.startHub("hub", "office")
+		w.desk, w.stranger = w.enrol("desk", "B"), w.enrol("stranger", "A")
+		w.apps = []offline{w.desk, w.stranger, keepers[0]}
+		w.work(2 * time.Minute)
+		w.stop()
+		w.work(10 * time.Second)
+		w.admit("P-new")
+		if !w.stranger.mayHavePast(patient("P-new"), w.stranger.host.Status()) {
+			t.Fatal("the phone has read the whole history")
+		}
+		if got := w.stranger.doseOnBoard("P-new"); got != "due" {
+			t.Errorf("it has the dose as %q", got)
+		}
+	})
 }

@@ -104,6 +104,14 @@ func (c *Cache) MayHaveMissed(like event.Entity) bool {
 	return c.asOf == 0 || c.list.Partial() || len(c.accounted().Minus(*c.read.carded(like))) > 0
 }
 
+// LastUncarded is the last position at which the server may have had a patient of whom the cache has no card, or zero.
+func (c *Cache) LastUncarded() (last event.Position) {
+	if uncarded := c.accounted().Minus(c.read.Patients); len(uncarded) > 0 {
+		last = uncarded[len(uncarded)-1].Last()
+	}
+	return last
+}
+
 func (p *progress) carded(like event.Entity) *event.Spans {
 	if isUnit(like) {
 		return &p.Units
