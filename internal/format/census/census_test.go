@@ -201,7 +201,7 @@ func TestATriageThatComesLateFromATagAddsItsWard(t *testing.T) {
 	s.Write(1, "T P", "merge", `{"into":"P"}`)
 	s.next()
 	s.Write(2, "T", "triage", `{"category":"red"}`)
-	if got := s.next().Lines[0].Wards; !slices.Equal(got, []string{"A", "B"}) {
+	if got := s.next().Lines[0].Wards; !slices.Equal(got, []string{"(any that gives care)", "A", "B"}) {
 		t.Errorf("the wards are %q", got)
 	}
 }

@@ -33,9 +33,7 @@ type Bearing struct {
 //
 // A chart that has been written on is taken to be in use, in every ward that it was in or may have come to. Doctors write
 // in every ward, and each phone fetches all that is listed for its own. So an author's ward counts only if the patient may be
-// back after a discharge, or has been given no other. One case
-// cannot be seen: a patient who was only perhaps back, and has since had care from another ward, is not listed
-// for that one. The tallies are exact, since each term counts a chart's entries afresh.
+// back after a discharge, or has been given no other. The tallies are exact, since each term counts a chart's entries afresh.
 type Sequel struct {
 	care    Care
 	base    *List
@@ -163,9 +161,12 @@ func (s *Sequel) lackingCare(holes []event.Entry) map[event.Entity]bool {
 // after gives a line of the base as it is now.
 func (a *addition) after(line Line) Line {
 	line.Tally = line.Tally.With(a.tally)
-	if a.anywhere {
+	switch {
+	case a.anywhere:
 		line.Wards = []string{}
-	} else if len(line.Wards) > 0 {
+	case slices.Contains(line.Wards, anyCarer):
+		line.Wards = withWards(line.Wards, slices.Concat(a.wards, a.carers)...)
+	case len(line.Wards) > 0:
 		line.Wards = withWards(line.Wards, a.possibleWards()...)
 	}
 	return line

@@ -57,7 +57,7 @@ func (o *outage) lines(t *testing.T, authors ...event.PhoneID) (early census.Lin
 	t.Helper()
 	base := &census.List{Header: census.Header{Held: event.Spans{{Term: 1, From: 1, To: 1}}}}
 	if o.listed {
-		base.Lines = []census.Line{{Entity: outagePatient, Wards: []string{"A"}}}
+		base.Lines = []census.Line{{Entity: outagePatient, Wards: useOf(t, o.before).LineWards()}}
 	}
 	sequel := census.NewSequel(clinic.Care{}, base)
 	chart := slices.Clone(o.before)
@@ -77,6 +77,11 @@ func (o *outage) lines(t *testing.T, authors ...event.PhoneID) (early census.Lin
 		t.Fatal(err)
 	}
 	early, _ = list.Find(outagePatient)
+	return early, useOf(t, chart).Wards
+}
+
+func useOf(t *testing.T, chart []event.Entry) census.Use {
+	t.Helper()
 	read := func(event.Entity, event.Thinner) ([]event.Entry, error) { return slices.Clone(chart), nil }
 	use, err := clinic.Care{}.NewJudge().Use(outagePatient, census.History{
 		Stamps: read, Read: read, Wards: wardsOfPhones[1:], Ward: func(id event.ID) string { return wardsOfPhones[id.Phone] },
@@ -85,7 +90,7 @@ func (o *outage) lines(t *testing.T, authors ...event.PhoneID) (early census.Lin
 	if err != nil {
 		t.Fatal(err)
 	}
-	return early, use.Wards
+	return use
 }
 
 // Every phone of a ward fetches each chart that is listed for it, and after a long outage most have a visiting doctor's record.

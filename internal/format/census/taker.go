@@ -231,7 +231,7 @@ func (t *Taker) wards() map[event.Entity][]string {
 			others, met := wards[entity]
 			wards[entity] = []string{}
 			if len(use.Wards) > 0 && (!met || len(others) > 0) {
-				wards[entity] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(others, use.Wards))))
+				wards[entity] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(others, use.LineWards()))))
 			}
 		}
 	}

@@ -21,11 +21,10 @@
 //   - With no snapshot, as after an import, a server's first list of the charts in use reads every chart, and apps say that
 //     they have not checked until then. A snapshot from 0.8.0 gives a list that says it is partial.
 //   - A list is borrowed only if it has 128 lines, and a phone on a fast link has it. One that follows does not vouch for a patient
-//     who has been registered since, until the directory's volumes show that they were not here before, or their past has come. A patient who was only
-//     perhaps back is not listed for another ward that has since given them care. Nor is one whose care after a discharge was
-//     dated before it, by a phone that had not heard of it and whose clock was over ten minutes slow with no sign of that.
-//     It can also lack a ward that only older records name, such as the last ward of a patient who is back with no ward, in one
-//     with no phones, or with an arrival that is dated before their discharge.
+//     who has been registered since, until the directory's volumes show that they were not here before, or their past has come.
+//     A patient is not listed for a ward whose care after a discharge was dated before it, by a phone that had not heard of it and
+//     whose clock was over ten minutes slow with no sign of that. The list can also lack a ward that only older records name,
+//     such as the last ward of a patient who is back with no ward, in one with no phones, or with an arrival that is dated before their discharge.
 //   - One from the snapshot leaves out used blood that has had no record since the snapshot, even with an open alert. It names the
 //     other wristbands of a patient who has come back only once their old pages are here. At 500 patients, a slow phone takes
 //     from 25 s to over a minute to count the free beds, and says how many charts are left.
