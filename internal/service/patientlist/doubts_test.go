@@ -89,3 +89,11 @@ func TestLettersInACodeTellOfNoDeath(t *testing.T) {
 	}
 	readAs(t, lists)
 }
+
+func TestARemarkWithARarerWordForADeathIsAskedAbout(t *testing.T) {
+	lists := map[string]string{}
+	for _, remark := range []string{"succumbed overnight", "exitus", "загинув", "استشهد"} {
+		lists["ID,Name,Notes\n1,Li,"+remark] = "line 2: Notes: …"
+	}
+	readAs(t, lists)
+}

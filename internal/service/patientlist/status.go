@@ -109,8 +109,8 @@ var freeTexts = []string{name, "alias", "complaint", "ward", "bed", allergies, n
 var (
 	// A word may touch a date or a time. Among other digits, it is part of a code.
 	tellsOfLeaving = regexp.MustCompile(`(^|[^\pL\pN]|\pN[/.:-]\pN+)(died|dead|death|deceased|passed away|expired|doa|r\.?i\.?p|morgue|mortuary|` +
-		`deces|decedee?|dcd|morte?|fallecid[oa]|fallecio|murio|muert[oae]|defuncion|` +
-		words.Fold("توفي|توفيت|متوفى|متوفي|متوفاة|وفاة|الوفاة|помер|померла|померлий") +
+		`deces|decedee?|dcd|morte?|fallecid[oa]|fallecio|murio|muert[oae]|defuncion|exitus|obito|killed|perished|succumbed|buried|` +
+		words.Fold("توفي|توفيت|متوفى|متوفي|متوفاة|وفاة|الوفاة|مات|ماتت|استشهد|استشهدت|помер|померла|померлий|загинув|загинула|загиблий|смерть") +
 		`|discharged|absconded|(sent|went|gone) home|left against|transferred out|dad[oa] de alta|egresad[oa])(\pN{0,4}($|[^\pL\pN])|\pN\pN?(h|[ap]m))`)
 	// ofAWound is where such words are of the living.
 	ofAWound = regexp.MustCompile(`\b(dead (tissue|space|bone|skin|muscle)|not (yet )?discharged|(to|can|may|will) be discharged)\b`)
