@@ -14,6 +14,9 @@ func (s *Server) onAskChart(c *session, m *wire.AskChart) {
 	if !c.Fenced || s.terms.Listening() || !s.reads.chartRequests.HasRoom(c, s.air.lanes.Undelivered(c, delivery.Reading)) {
 		return
 	}
+	if m.Recent > 0 { // a phone asks for a single chart only for a screen or a form
+		s.members.desk.NoteUse(&c.Client.Member)
+	}
 	s.Commit()
 	whole := len(m.Have.Held) == 0 // a phone has something of every chart in use
 	kin, err := s.ledger.Kin(m.Entity)

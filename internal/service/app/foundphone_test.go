@@ -64,3 +64,19 @@ func TestAWrittenOffPhoneIsWaitedForOnceItIsSeenAtWorkInAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestAWrittenOffPhoneIsWaitedForOnceAChartIsOpenedOnIt(t *testing.T) {
+	inWard(t, func(_ *testing.T, w *darkWard) {
+		amals := w.fitWiFi(&w.amal)
+		amals.setReach(false)
+		w.work(time.Minute)
+		w.do(func(s *server.Server) { must(0, s.WriteOffPhone("amal", true)) })
+		amals.setReach(true)
+		w.work(time.Minute)
+		w.amal.chartOf("P-1")
+		w.work(20 * time.Second)
+		amals.setReach(false)
+		w.work(time.Minute)
+		w.wantEverywhere(drugs.DueUnknown, "amal")
+	})
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // Nobody waits for a phone that is written off, so its next dose could be given twice. A write-off therefore ends once
-// staff record something new on the phone. One that only hands in its old writes stays written off, on any server.
+// staff open a chart on the phone, or record something new on it. One that only hands in its old writes stays written off, on any server.
 
 // newWriteWithin is how old a write may be, and still show that its phone is at work.
 const newWriteWithin = time.Hour
@@ -24,6 +24,13 @@ func (d *Desk) NoteWrite(m *roster.Member, e *event.Event, unasked bool) {
 		d.newestWrite[m.Line] = math.MaxInt64
 	case e.Time > d.clock.Believed()-newWriteWithin.Milliseconds():
 		d.newestWrite[m.Line] = max(d.newestWrite[m.Line], e.Time)
+	}
+}
+
+// NoteUse takes a line on which staff have a chart open. Their first write may be made out of reach.
+func (d *Desk) NoteUse(m *roster.Member) {
+	if mayGoBackToWork(m) {
+		d.newestWrite[m.Line] = math.MaxInt64
 	}
 }
 
