@@ -59,3 +59,20 @@ func TestAnAppThatMissedSavedRecordsDoesNotSayThatBloodWasNeverReceived(t *testi
 		})
 	}
 }
+
+func TestAnAppThatMissedSavedRecordsRaisesUnreceivedBloodOnceItsHubHasGivenThem(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.bea.Close()
+		store := w.enrol("chen", "store")
+		ask[any](store, "write", `{"type":"blood_unit","key":"WBB-1-RC","kind":"blood_receive","body":{"group":"O-","product":"red_cells"}}`)
+		useAll(2*time.Minute, w.amal, store)
+		store.Close()
+		w.stop()
+		w.reopen(&w.bea)
+		w.amal.write("P-1", "transfusion", `"also":[{"type":"blood_unit","key":"WBB-2-RC"}],"body":{}`)
+		w.work(2 * time.Minute)
+		if hazards := ask[[]Row](w.bea, "board", "null")[0].Hazards; len(hazards) != 1 || hazards[0] != "unreceived" {
+			t.Errorf("the board has the hazards %q", hazards)
+		}
+	})
+}
