@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,22 +17,14 @@ func TestAPatientWhomTheServerRefersIsListedUntilDischarged(t *testing.T) {
 	const arrival = `{"admit":true,"age":50,"sex":"male","ward":"A"}`
 	s.write(0, line("P-1", "register", arrival), line("P-2", "register", arrival), line("P-2", "referral", `{"to":"City"}`))
 	s.eventually(func() string {
-		if answer := s.do(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}); answer.Code != http.StatusOK {
-			return answer.Body.String()
-		}
-		return ""
-	})
-	var listed string
-	s.eventually(func() string {
+		answer := s.do(request{path: v1 + "referrals", body: `{"patient":"P-1"}`})
 		report := s.do(request{path: v1 + "report"}).Body.String()
-		if listed = gjson.Get(report, `uncounted.#(label%"Referred*").patients.#.key`).Raw; !strings.Contains(listed, "P-2") {
-			return "a patient with a record of a referral is not listed: " + report
+		listed := gjson.Get(report, `uncounted.#(label%"Referred*").patients.#.key`).Raw
+		if answer.Code != http.StatusOK || !strings.Contains(listed, "P-1") || !strings.Contains(listed, "P-2") {
+			return fmt.Sprintf("the referral gives %d, and of P-1 and P-2 the report lists %s", answer.Code, listed)
 		}
 		return ""
 	})
-	if !strings.Contains(listed, "P-1") {
-		t.Errorf("of P-1 and P-2, the report lists %s", listed)
-	}
 	s.expect(request{path: v1 + "referrals", body: `{"patient":"P-1"}`}, http.StatusOK, nil)
 	s.await(v1+"charts/patient/P-1", fields{`timeline.#(kind=="referral")#|#`: "1"})
 }
