@@ -6,6 +6,7 @@ import (
 
 	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -24,6 +25,7 @@ func (c Care) Carry(entity event.Entity, history []event.Entry, inUse bool) []bo
 		}
 		keepEvidence(history, keep)
 		keepReturns(entity, history, keep)
+		stays.KeepWitnesses(history, keep, true)
 	}
 	keepDoubtful(entity, history, keep)
 	for i := range history {

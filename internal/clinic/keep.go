@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -40,6 +41,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		return slices.Repeat([]bool{true}, len(history))
 	}
 	keepReturns(entity, history, keep)
+	stays.KeepWitnesses(history, keep, recent > 0)
 	switch {
 	case recent == 0:
 		return withoutFinishedDrugs(entity, history, keep)
@@ -60,23 +62,14 @@ func keepEvidence(history []event.Entry, keep []bool) {
 	record.KeepClockWitnesses(history, keep)
 }
 
-// keepReturns marks the records that begin a stay, date its end or are under To sort, even if they are only vital signs. It also marks
+// keepReturns marks the records that begin a stay or are under To sort, even if they are only vital signs. It also marks
 // those that phones passed to each other with no server, whose edges show what came before a discharge.
 func keepReturns(entity event.Entity, history []event.Entry, keep []bool) {
 	if !slices.ContainsFunc(history, isDischarge) {
 		return
 	}
-	site := siteOf(entity, history)
-	who, _ := site.person(entity.Key) // reading cannot fail
-	p, _ := site.outline(who)
+	p, _ := siteOf(entity, history).Find(entity.Key) // reading cannot fail
 	needed := map[event.ID]bool{}
-	for _, stay := range who.stays.Stays {
-		if stay.Ending != nil {
-			for _, r := range stay.Ending.Witnesses {
-				needed[r.ID] = true
-			}
-		}
-	}
 	for _, stay := range p.Stays {
 		needed[stay.ID] = true
 	}

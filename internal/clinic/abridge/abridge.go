@@ -183,6 +183,7 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 	if a.need.Kinds == nil && record.TypeOf(a.entity) == record.PatientType {
 		a.markReadings(entries, wanted)
 		KeepAfterTies(entries, wanted)
+		stays.KeepWitnesses(entries, wanted, true)
 	}
 	keep := make([]bool, len(entries))
 	room := a.room
@@ -265,8 +266,8 @@ func rankOf(e *event.Entry) int {
 	return rankOther
 }
 
-// markReadings marks the first set of vital signs, the latest sets, the latest that would put a death in doubt, the last
-// before each discharge, and the latest readings of each sign.
+// markReadings marks the first set of vital signs, the latest sets, the latest that would put a death in doubt, and
+// the latest readings of each sign.
 func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 	var records []record.Record
 	for i := range entries {
@@ -303,27 +304,10 @@ func (a *abridger) markReadings(entries []event.Entry, wanted []bool) {
 			return legibility == record.Readable
 		})
 	}
-	for _, left := range record.Tail(dischargeTimes(entries, a.zone), record.LeastReach) { // one may show a return before it
-		before, _ := vitals.Latest(1, func(r *record.Record) bool { return !a.amended[r.ID] && r.CareTime() <= left })
-		for _, r := range before {
-			marked[r.Entry] = true
-		}
-	}
 	markSupports(vitals, marked)
 	for i := range entries {
 		wanted[i] = wanted[i] || marked[&entries[i]]
 	}
-}
-
-func dischargeTimes(entries []event.Entry, zone *time.Location) (times []int64) {
-	for i := range entries {
-		if e := &entries[i]; e.Body != nil && record.KindOf(e.Kind) == record.KindDischarge {
-			r := record.RecordOf(e)
-			r.Zone = zone
-			times = append(times, r.CareTime())
-		}
-	}
-	return times
 }
 
 // markSupports marks the readings that hold the marked ones in their order of care. A reading with a slow clock stays

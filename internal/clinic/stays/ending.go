@@ -16,8 +16,6 @@ type Ending struct {
 	To string
 	// Ticks are those of every record that agrees on the outcome.
 	Ticks []Tick
-	// Witnesses are the vital signs that show the patient to have been here between two of its discharges. Whatever thins a chart must keep them.
-	Witnesses record.History
 }
 
 // At is the departure's time, in Unix milliseconds.
@@ -34,9 +32,8 @@ func (s *Stay) LastKnown() *Ending { return cmp.Or(s.LaterDeath, s.Ending) }
 func (c *Chart) end(s *Stay, deaths record.History) {
 	var care record.History
 	if len(s.leavings) > 1 {
-		shown := slices.DeleteFunc(slices.Clone(s.Records), func(r *record.Record) bool { return !showsPresence(r) })
-		vitals := record.Tail(shown.Of(record.KindVitals), record.Reach(len(s.leavings)))
-		care = slices.Concat(vitals, record.Tail(slices.DeleteFunc(shown, isVitals), record.LeastReach))
+		noProof := func(r *record.Record) bool { return !showsPresence(r) || isVitals(r) && !c.isWitness(r) }
+		care = record.Tail(slices.DeleteFunc(slices.Clone(s.Records), noProof), record.LeastReach)
 	}
 	s.Ending = c.endingOf(s.leavings, care)
 	if Died(s.Discharge) {
@@ -58,12 +55,8 @@ func (c *Chart) endingOf(records, care record.History) *Ending {
 	d := &Ending{Dated: records[0], Told: records.Last()}
 	ticked := map[string]bool{}
 	for _, r := range records {
-		if !r.Untimed() && c.knew(r, d.Dated) {
+		if !r.Untimed() && c.knew(r, d.Dated) || c.leftAgain(r, d.Dated, care) {
 			d.Dated = r
-		} else if between := c.careBetween(d.Dated, r, care); between != nil {
-			if d.Dated = r; isVitals(between) {
-				d.Witnesses = append(d.Witnesses, between)
-			}
 		}
 		if OutcomeOf(r) != d.Outcome() {
 			continue
@@ -78,16 +71,13 @@ func (c *Chart) endingOf(records, care record.History) *Ending {
 	return d
 }
 
-// careBetween gives the last of some care that shows the patient to have been still here, or back, between two discharges.
-// Care that was filed as paperwork shows that only if the outcome has changed too.
-func (c *Chart) careBetween(earlier, later *record.Record, care record.History) *record.Record {
-	for _, r := range slices.Backward(care) {
-		paperwork := c.names.named(r) != nil && r.Untimed() && OutcomeOf(later) == OutcomeOf(earlier)
-		if later != earlier && !paperwork && c.after(r, earlier) && c.after(later, r) {
-			return r
-		}
-	}
-	return nil
+// leftAgain reports whether care between two discharges shows that the patient was still here, or back. Care that was filed
+// as paperwork shows that only if the outcome has changed too.
+func (c *Chart) leftAgain(r, earlier *record.Record, care record.History) bool {
+	return r != earlier && slices.ContainsFunc(care, func(between *record.Record) bool {
+		paperwork := c.names.named(between) != nil && between.Untimed() && OutcomeOf(r) == OutcomeOf(earlier)
+		return !paperwork && c.after(between, earlier) && c.after(r, between)
+	})
 }
 
 // diedAfter reports whether a death came after the patient had left. One that is recorded straight after the discharge,

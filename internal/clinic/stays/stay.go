@@ -91,6 +91,7 @@ type Chart struct {
 	missingMoves record.History            // the last few whose bodies are not here
 	isSettled    func(*record.Record) bool // see settled
 	careTimes    []int64                   // see lastCareBefore
+	witnesses    map[*record.Record]bool   // see isWitness
 	presences    record.History            // see presencesSince
 	placed       map[string]bool           // the wristbands that have a registration, a move or a discharge
 
