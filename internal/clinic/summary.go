@@ -155,10 +155,11 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 	if len(sum.Rivals) > 0 {
 		sum.withholdGroup()
 		sum.Identity = identity.EitherOf(sum.Rivals)
-	} else if len(ageInDispute) > 0 {
-		identity.RaiseAge(in, ageInDispute)
 	} else {
-		identity.RaiseAge(in, identity.AgeDisputedBySender(p.History))
+		if len(ageInDispute) == 0 {
+			ageInDispute = identity.AgeDisputedBySender(p.History)
+		}
+		identity.RaiseAge(in, ageInDispute)
 	}
 	sum.Unsorted = p.Unsorted(in, Describe)
 	if own, _ := p.InDoubt(); len(blood.Groupings(own)) > 0 {

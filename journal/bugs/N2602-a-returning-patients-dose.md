@@ -1,6 +1,6 @@
 # N2602. A returning patient's dose was plainly due
 
-**Fixed in a rebuild. Open in an outage.**
+**Fixed in a rebuild, and in an outage for a dose of the last 12 hours.**
 
 **How it shows.** A patient has morphine, goes home, and is registered again minutes later, with a new order for every four hours. The whole chart has that due in 236 minutes. Two boards had it due now, with no doubt and without the earlier stay's allergy:
 
@@ -35,11 +35,12 @@ The second could happen, by reading, so a chart is now recalled once every page 
 | Call a chart ready while it has no order | An order that is written after the list would be plainly due until the next. |
 | Keep those who left in the last day on the list | It would end both halves with no false doubt, and is the one to try. It changes what a list means to every reader, and what a lost phone tells. |
 
-**Open.** With no server, the third phone still shows the dose as due. Its chart says that it may lack an earlier stay, and its form for a new wristband has a doubt too. To doubt every such chart would mark every new casualty on most phones, for the whole outage.
-A phone could bound what it has not read by time, but its cache stores no such time.
+**In an outage.** To doubt every chart that may have a past would mark every new casualty on most phones, which have never read the mission's first days. But a stored run dates all that came before it.
+So a phone doubts a seemingly new patient's first doses only if some position that it has not read may be from the last 12 hours. Opening the chart fetches recent positions from the hub, which ends that.
+A phone holds about a day of runs, so a longer span would leave many with no run to go by. A dose from over 12 hours ago can still be missed, and the chart says that it may lack an earlier stay.
 In a rebuild, as on any day, a chart that is newer than the phone's list is taken to be new for the few seconds until the next.
 
-**Tests.** `TestAReturningPatientsDoseIsNotPlainlyDueInARebuild` failed before. `TestOnlyAReturningPatientsDoseWaitsForTheOldPages` demands that a new casualty is out of doubt while three quarters of the pages are still to come. `TestAReturningPatientsDoseIsNotPlainlyDueInAnOutage` is expected to fail.
+**Tests.** `TestAReturningPatientsDoseIsNotPlainlyDueInARebuild` failed before. `TestOnlyAReturningPatientsDoseWaitsForTheOldPages` demands that a new casualty is out of doubt while three quarters of the pages are still to come. `TestAReturningPatientsDoseIsNotPlainlyDueInAnOutage` failed before the last fix, and `TestANewPatientsDoseIsDueInAnOutageOnAPhoneThatHasReadAllThatIsRecent` bounds its doubt.
 
 Those two were one test at first, which held back every old page and failed about once in 500 runs. The requests that it held back filled the server's window, and the directory's next turn waited behind them for good.
 A real link loses no request and stays open. To hold back under 16 pages does not do either, since a server then takes no snapshot. Apart, they passed 846 runs, and each fails with its own planted fault.

@@ -6,6 +6,9 @@
 
 **Cause.** An early list follows from an earlier server's, and folds no chart. It cannot see that the patient was only perhaps back. Package `lists` names the other cases.
 
-**Fix.** None yet.
+**Fix.** An ordinary list marks such a patient, by a name among their wards that no phone takes for its own. The early list then adds each ward that has given them care. That was 1,133 of the review's 2,183 cases, which were not drawn again.
 
-**Test.** `TestAPatientWhoWasPerhapsBackIsListedForAWardThatHasSinceGivenCare` is expected to fail.
+**Open.** A patient who had left is on no list. If they come back with no ward, or to a place with no phones, only their old records say which ward has them.
+Until those are here, they cannot be told from a new casualty, and to list every such casualty for every ward would fill the air just when it is shortest.
+
+**Tests.** `TestAPatientWhoWasPerhapsBackIsListedForAWardThatHasSinceGivenCare`. `TestAPatientWhoIsBackInAPlaceWithNoPhonesIsListedForTheirLastWard` is expected to fail.

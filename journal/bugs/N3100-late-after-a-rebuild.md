@@ -1,12 +1,15 @@
 # After a rebuild, an outside system's dose marks a punctual allergy "Arrived late"
 
-**Found by** a review of the fix for [S27](S27-new-term-makes-doses-late.md). **Open.** The alert is needless, and hides nothing.
+**Found by** a review of the fix for [S27](S27-new-term-makes-doses-late.md). **Fixed.**
 
-**How it shows.** A blank server is rebuilt to `whole`. In its first term, the API or a phone without the chart records a dose. Each earlier allergy, and each recent dose, is then raised as late.
+**How it showed.** A blank server is rebuilt to `whole`. In its first term, the API records a dose. Each earlier allergy, and each recent dose, was then raised as late.
 
-**Cause.** A term's opening says what its server held, and a blank server opens with nothing. No record says when the history was back.
+**Cause.** A term's opening says what its server held, and a blank server opens with nothing. No record said when the history was back.
 
-**What was weighed.** An outside write names the positions that its server knew of. Going by those would drop the true alert for an allergy that was in a gap.
-The fix is a second record on the roster, made when the rebuild ends, with the term's next position. It was not built for lack of time to test a new message to every phone at that moment.
+**Fix.** In such a term, an outside write has the flag `NothingLacked` if the server held every record that it knew of. A chart then goes by the positions that the write names.
 
-**Test.** `TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack`, which is expected to fail.
+**What was weighed.** Going by those positions alone would drop the true alert for an allergy that was in a gap. A record on the roster, or a new term, when the rebuild ends would be a message to every phone at the busiest moment.
+
+**Test.** `TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack`.
+
+**Cost.** About 3 bytes on those writes. While any record is missing, even one that is written off, the alert is raised as before. So it is for a phone that writes on a chart which it has not got.

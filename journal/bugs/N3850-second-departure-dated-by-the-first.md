@@ -10,4 +10,6 @@
 
 **Cost.** Whoever types up undated care after a discharge, and then changes its outcome with no time, moves it to the day of typing, as in 0.8.0.
 
-**Still open for vital signs alone.** The first fix counted them too. A phone keeps only the latest, so it then gave an old stay another end than the server did, and `TestAPhoneThatWasClosedShowsTheServersWardOrSaysWhatItLacks` failed. A whole fix must keep one set between any two discharges, wherever a chart is thinned. `TestADepartureAfterOnlyVitalSignsIsNotDatedByTheFirst` is expected to fail.
+**Vital signs alone.** The first fix counted them all. A phone keeps only the latest, so it then gave an old stay another end than the server did, and `TestAPhoneThatWasClosedShowsTheServersWardOrSaysWhatItLacks` failed.
+Keeping the set that a fold had picked failed that test too, since a phone thins a chart before the next discharge or correction comes. Now only the first and the last set between two discharges count, by their place in the chain, and all that thins a chart keeps those.
+That test passes on 100 seeds, and so does `TestADepartureAfterOnlyVitalSignsIsNotDatedByTheFirst`. If both sets are struck or are paperwork, the first discharge still dates the departure.

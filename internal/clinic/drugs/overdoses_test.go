@@ -86,8 +86,8 @@ func TestAReasonOnAFormLeavesNoHazardOfOverdose(t *testing.T) {
 
 func TestDosesThatAddUpToOverADailyMaximumAreAHazard(t *testing.T) {
 	w := wardWithMaximums(t)
-	for _, late := range []time.Duration{50, 0, 20, 0, 0, 45, 0, 0, 0, 0} {
-		w.write("drug_dose", `{"drug":"paracetamol","dose":"1 g","at":%d}`, w.in(late*time.Minute-time.Hour))
+	for _, late := range []int{50, 0, 20, 0, 0, 45, 0, 0, 0, 0} {
+		w.write("drug_dose", `{"drug":"paracetamol","dose":"1 g","at":%d}`, w.in(time.Duration(late)*time.Minute-time.Hour))
 		w.wait(6 * time.Hour)
 	}
 	w.expect("a fixed round, with some doses late", w.alerts(), "")

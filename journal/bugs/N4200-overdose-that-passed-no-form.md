@@ -1,0 +1,15 @@
+# N4200: an overdose from the API raised nothing
+
+**Found by** a review of the manual's limits (L18), and confirmed by test.
+
+**How it showed.** With a maximum of 10 mg for morphine, a dose or an order of 50 mg from the API or FHIR left the board with no alert. So did an infusion at 480 mg a day, even from the app's form.
+
+**Cause.** Only the forms compared amounts with maximums, and they skipped infusions.
+
+**Fix.** The chart holds this stay's orders and doses to the site's and the orders' maximums, and raises the hazard `overdose` unless a form was given a reason. Doses that are as ordered share their order's hazard. An infusion is held to daily maximums, on the form too.
+
+**Keeping it off an ordinary day.** The form adds up 24 hours. The chart adds up 22, or a fixed six-hourly round with one late dose would have five doses in a day. It allows a tenth more by weight, or a small loss of weight would raise every earlier dose.
+
+**Tests.** `overdoses_test.go` in `clinic/drugs`, and `TestAWeightPutsAnEarlierOverdoseOnTheBoard`.
+
+**Cost.** A stay in which staff passed a maximum under 0.8.0, which stored no reason, now has the hazard until somebody decides. So has one after the site lowers a maximum. An amount that cannot be compared, such as a dose by weight with no weight, still raises nothing.
