@@ -144,7 +144,7 @@ func (a *App) start() error {
 func (a *App) adopt(p *phone.Phone) {
 	a.pace.asOf = p.Status().AsOf
 	a.subscription = subscription{}
-	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}}
+	a.ownWrites = ownWrites{self: roster.IDOf(p.Key()), described: map[event.ID]Notice{}, unfollowed: map[event.ID]bool{}}
 	a.void = p.Roster().Void()
 	a.typed = p.GivenAddresses()
 }
@@ -320,6 +320,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		Holdings:    func(term event.Term) roster.Holding { return holdings()(term) },
 		WrittenOff:  a.writtenOff(),
 		BlindSpells: a.blindSpells(),
+		Unended:     a.unendedImports(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
 		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,
@@ -344,11 +345,8 @@ func (a *App) blindSpells() (spells []roster.BlindSpell) {
 // bootOrder goes by the outbox, since boots are numbered at random and the clock may have been put back between two.
 // A boot whose writes have all left it came before the rest.
 func (a *App) bootOrder() func(boot uint64) int {
-	ranks := sync.OnceValue(func() map[uint64]int {
-		ranks := map[uint64]int{}
-		for i, w := range a.unsaved() {
-			ranks[w.ID.Boot] = i + 1
-		}
+	ranks := sync.OnceValue(func() (ranks map[uint64]int) {
+		a.host.Do(func(p *phone.Phone, _ clock.Now) { ranks = p.BootOrder() })
 		return ranks
 	})
 	return func(boot uint64) int { return ranks()[boot] }

@@ -39,6 +39,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		return err
 	}
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), omitted)
+	gaps.RescuedAsOf = h.asOf
 	if len(h.Unnamed) > 0 {
 		gaps.Unnamed = []event.Position{{Term: export.MadeUpTerm(h.omitted.NextTerm, h.Unnamed), Seq: 1}}
 	}
@@ -47,6 +48,7 @@ func (h *History) WriteLines(w io.Writer) error {
 		if _, flagged := slices.BinarySearchFunc(h.intruded, e.ID, event.ID.Compare); flagged {
 			author.Name += report.AfterRevocation
 		}
+		e.Again = slices.DeleteFunc(slices.Clone(e.Again), func(at event.Position) bool { return at.Term == h.unsent }) // it is made up
 		copied := author.Copied || slices.Contains(h.forked, e.ID.Phone)
 		line = export.AppendLine(line[:0], e, export.Author{Name: author.Name, Ward: author.FirstWard, Copied: copied})
 		line = bytes.TrimSuffix(export.AddOpened(line, &e.Event, h.noteKeys), []byte("}\n"))

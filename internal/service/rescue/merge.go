@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -31,6 +32,7 @@ type History struct {
 	review   []event.Entry
 	omitted  history.Omitted
 	intruded []event.ID // in order: they are in the history, and await review there
+	asOf     int64
 	unsent   event.Term // of the writes that no server stamped
 }
 
@@ -43,15 +45,13 @@ func (h *History) showsBeginnings(term event.Term) bool {
 // no server stamped come last, in a term of their own.
 func (p *Pool) Merge() (*History, error) {
 	coded, codedVoid := p.decodeShares()
-	p.applyRoster()
+	p.noteAbsent()
 	offers, locked := p.offers()
-	site := history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
-	l := site.Ledger
-	p.absorb(l)
-	valid, doubtful, named := p.sortOutExcluded()
-	if err := p.takeIn(l, slices.DeleteFunc(valid, func(e event.Entry) bool { return l.Holds(e.Position) })); err != nil {
+	site, doubtful, named, err := p.openWithoutForgeries()
+	if err != nil {
 		return nil, err
 	}
+	l := site.Ledger
 	queue := review.OpenQueue(site, memstore.New())
 	queue.Unbounded = true
 	if err := p.fillHoles(l, queue, offers); err != nil {
@@ -64,10 +64,6 @@ func (p *Pool) Merge() (*History, error) {
 		return nil, err
 	}
 	stamped := site.Stamped().Union(site.Unaccounted(unread.Union(codedVoid)))
-	p.report.Missing = stamped.Minus(l.Held(stamped))
-	if len(p.report.Missing) == 0 {
-		p.report.MorePhones = 0
-	}
 	intruded := queue.Intruded()
 	unsent := unsentTerm(p.roster.Highest().Number() + 1)
 	l.OpenTerm(unsent)
@@ -75,13 +71,20 @@ func (p *Pool) Merge() (*History, error) {
 	if err == nil {
 		err = p.stampOffers(l, queue, offers)
 	}
+	if err == nil {
+		err = p.admit(site, queue.BorneOut())
+	}
 	if err != nil {
 		return nil, err
+	}
+	p.report.Missing = stamped.Minus(l.Held(stamped))
+	if len(p.report.Missing) == 0 {
+		p.report.MorePhones = 0
 	}
 	forReview = p.withoutRejected(notIn(l, withUnstamped(forReview, queue.Events(), l.Next())))
 	slices.SortFunc(p.report.Aside, event.ID.Compare)
 	p.report.Aside = slices.Compact(p.report.Aside)
-	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded}
+	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded, asOf: p.asOf()}
 	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {
 		h.noteKeys = p.roster.NoteKeys()
 	}
@@ -92,6 +95,31 @@ func (p *Pool) Merge() (*History, error) {
 	h.ForReview = len(h.review)
 	h.noteOmitted(site, queue, named, notHeld(l, p.unread))
 	return h, nil
+}
+
+// openWithoutForgeries makes a history of the runs, and gives what sortOutExcluded leaves out of it. If any page differs from
+// what a server has vouched for, it begins again without that page's other seals, as a server would.
+func (p *Pool) openWithoutForgeries() (site *history.History, doubtful []event.Entry, named []event.ID, _ error) {
+	damage := slices.Clip(p.report.Damage)
+	for forged := true; forged; {
+		p.report.Damage, forged = damage, false
+		p.sortRuns()
+		site = history.Open(p.roster, p.runStore, memstore.NewFileCache(), ledger.Options{})
+		p.absorb(site.Ledger)
+		var valid []event.Entry
+		valid, doubtful, named = p.sortOutExcluded()
+		valid = slices.DeleteFunc(valid, func(e event.Entry) bool { return site.Ledger.Holds(e.Position) })
+		if err := p.takeIn(site.Ledger, valid); err != nil {
+			return nil, nil, nil, err
+		}
+		voucher := review.NewVoucher(site)
+		for at, found := voucher.Forgery(); found; at, found = voucher.Forgery() {
+			p.roster.SupposeForged(at)
+			damage, forged = append(damage, fmt.Sprintf("a phone has a revoked server's forgery of the page of %s", at)), true
+		}
+	}
+	clear(p.runs)
+	return site, doubtful, named, nil
 }
 
 // stampOffers stamps or holds each write that is not in the history yet.
@@ -109,6 +137,21 @@ func (p *Pool) stampOffers(l *ledger.Ledger, queue *review.Queue, offers []offer
 	}
 	queue.Rejudge(math.MaxInt)
 	return nil
+}
+
+// admit puts back at their own positions the excluded entries that need no review, as a server would.
+func (p *Pool) admit(site *history.History, entries []event.Entry) error {
+	var positions event.Spans
+	for i := range entries {
+		positions = positions.Extend(entries[i].Position.Span())
+		if slices.ContainsFunc(site.Ledger.Stamps(entries[i].ID), func(at event.Position) bool { return at.Term == site.Term() }) {
+			p.report.Unstamped--
+		}
+	}
+	p.roster.SupposeAdmitted(positions.Intersect(site.Void))
+	site.ApplyRevocations()
+	site.Extend(positions)
+	return p.takeIn(site.Ledger, entries)
 }
 
 // extend tells a history all that these phones would tell a server of what has been stamped.

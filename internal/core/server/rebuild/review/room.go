@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/format/held"
+	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/silence"
 )
@@ -39,11 +40,23 @@ func (q *Queue) turnAway(e *event.Event) {
 		return
 	}
 	q.turnedAway[e.ID] = true
+	q.tallied = nil
 	q.sightings[e.ID] = sighting{Charts: slices.Clone(e.Entities)}
 	if len(q.turnedAway) == MaxListed {
 		q.sightings[e.ID] = sighting{Charts: []event.Entity{silence.AnyChart}}
 	}
 	q.history.NoteHeld(e.ID)
+}
+
+// HeldOf is one phone's writes that are held or have been turned away, and are not in the history.
+func (q *Queue) HeldOf(phone event.PhoneID) stretch.Ranges {
+	var ids []stretch.Range
+	for _, id := range slices.AppendSeq(q.IDs(), maps.Keys(q.turnedAway)) {
+		if id.Phone == phone {
+			ids = append(ids, stretch.Only(id))
+		}
+	}
+	return stretch.RangesOf(ids...)
 }
 
 // givenUp reports whether an event's phone has been written off since the roster listed it. Its charts are then marked no longer.
@@ -57,7 +70,12 @@ func (q *Queue) givenUp(id event.ID) bool {
 // MakeRoom stops counting the records that have been accepted or rejected. It reports whether that has made room
 // for writes that were turned away, which must then be asked for again.
 func (q *Queue) MakeRoom() bool {
-	maps.DeleteFunc(q.turnedAway, func(id event.ID, _ bool) bool { return q.history.HasEvent(id) || q.givenUp(id) })
+	for id := range q.turnedAway {
+		if q.history.HasEvent(id) || q.givenUp(id) {
+			delete(q.turnedAway, id)
+			q.tallied = nil
+		}
+	}
 	now := listing{held: len(q.unsettled), acts: q.history.Roster.CountActs()}
 	if q.bytes < maxWithPictures || now == q.counted {
 		return false
