@@ -26,4 +26,4 @@ Two leads from testers were true as well: [an age in dispute](bugs/N4204-dispute
 
 ## The judges, after the last change to the chart's rules
 
-SOAKS
+The counts are still to come.
