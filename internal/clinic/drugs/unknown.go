@@ -54,7 +54,7 @@ func unseenDose(d record.Doubt, after care, due int64) (why string, hiding []sil
 		}
 	}
 	switch {
-	case d.Offline:
+	case d.Offline, d.EarlierStay && !after.dosed:
 		why = WhyOffline
 	case d.Rebuilding && d.Since == 0:
 		why = WhyRebuilding
@@ -195,6 +195,9 @@ func (o *Order) allowFor(d record.Doubt) {
 	if o.Open() && len(hiding) > 0 {
 		o.doubt(WhyUnheard)
 		o.Ask = whomToAsk(hiding)
+	}
+	if d.DueOnlyByLead(cmp.Or(o.DueAt, o.NotBefore)) {
+		o.doubt(WhyClock)
 	}
 	if record.InFuture(o.unstamped, d.Now) {
 		o.doubt(WhyClock)
