@@ -79,7 +79,7 @@ func (c *check) confirm(about Scope) (doubts []phrase.Phrase) {
 			doubts = append(doubts, c.doubtsOfUnit(chart.Key)...)
 		}
 	}
-	if about.Ward != "" && (c.lacksBeds(about.Ward) || c.lacksNamedOn(c.host.Status(), topics.Ward(about.Ward), topics.Patients)) {
+	if about.Ward != "" && (c.lacksBeds(about.Ward) || c.hubIsLate() || c.lacksNamedOn(c.host.Status(), topics.Ward(about.Ward), topics.Patients)) {
 		doubts = append(doubts, phrase.Label("lacks.beds", about.Ward))
 	}
 	doubts = append(doubts, c.doubtsOfUnread()...)

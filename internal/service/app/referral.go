@@ -83,7 +83,7 @@ func (c *check) readReferral(asked ReferralToAdmit) (referral.Intake, error) {
 			return answered[band] && named && !c.partial(band, named)
 		}
 		c.askHub([]event.Entity{band})
-		return !c.files().MayHaveMissed(band) && !c.lacksSaved(engine) && !c.files().Card(band).Met
+		return !c.files().MayHaveMissed(band) && !c.lacksSaved(engine) && !c.hubIsLate() && !c.files().Card(band).Met
 	}
 	intake, err := referral.Plan(referral.Receiver{Site: site, Key: engine.Site, Knows: knows, Now: c.siteNow(), Answers: asked.Answers}, contents)
 	for _, shown := range intake.Questions { // each says who is on a chart, and what they are allergic to

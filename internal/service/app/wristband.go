@@ -29,7 +29,7 @@ func (c *check) wristband(typed string) (WristbandCheck, error) {
 		return result, nil
 	}
 	unheard := c.mayHavePast(entity, c.host.Status()) && (!c.consult(entity) || c.answers[entity].mayLack)
-	unheard = unheard || c.beingGathered(entity) || c.mayOwnGap(entity) || c.lacksSaved(c.host.Status())
+	unheard = unheard || c.beingGathered(entity) || c.mayOwnGap(entity) || c.lacksSaved(c.host.Status()) || c.hubIsLate()
 	if unread := len(c.doubtsOfUnread()) > 0; unheard || unread {
 		result.Doubts = append(result.Doubts, phrase.Label("lacks.wristband", typed))
 	}
