@@ -100,6 +100,7 @@ func (m *Mesh) timeBatch(holder *link) {
 	if s.batches = s.batches[1:]; holder.twin != nil {
 		return
 	}
+	m.channel.trip = roundTrip{link: holder, began: sent, took: m.running - sent} // it may show that this phone's own hub is gone
 	a.lag, a.answeredTo = max(m.running-sent, a.lag*15/16), max(a.answeredTo, sent)
 	if m.running > a.shortUntil {
 		a.ampleAnswers++

@@ -18,6 +18,8 @@ const (
 	lateAfter = 2 * time.Second
 	// If it sends anything else this long after the batch, it is awake and that answer will never come. It is then tried again.
 	retryLateAfter = 20 * time.Second
+	// Once so many are left out, members that have not been heard since may have been lost with them.
+	severalHolders = 2
 	// Each change of crew is a message to every member. So changes are told no more often than this for each member.
 	tellPerMember = 10 * time.Millisecond
 )
@@ -120,7 +122,7 @@ func (m *Mesh) crewHolders() []event.PhoneID {
 	chosen := m.ofNeededWards(able)
 	for len(able) > 0 && len(chosen) < crewSize {
 		equals := 1
-		for equals < len(able) && able[equals].room() == able[0].room() {
+		for equals < len(able) && able[equals].compareAsHolder(able[0]) == 0 {
 			equals++
 		}
 		chosen, able = m.addByWard(chosen, able[:equals]), able[equals:]
@@ -160,15 +162,43 @@ func (m *Mesh) addByWard(chosen []event.PhoneID, members []*seat) []event.PhoneI
 	return chosen
 }
 
-// able is the members that are answering, by room and then by rank. Only an enrolment's newest link counts.
+// able is the members that are answering, the likeliest to take a parcel first, and then by rank. Only an enrolment's newest link counts.
 func (h *hub) able() (able []*seat) {
-	met := map[event.PhoneID]bool{}
+	met, lossAt := map[event.PhoneID]bool{}, h.lastLoss()
 	for _, l := range slices.Backward(h.members) {
 		if !met[l.peer] && !l.seat.late {
+			l.seat.mayBeLost = l.twin == nil && l.spokeAt < lossAt
 			able = append(able, l.seat)
 		}
 		met[l.peer] = true
 	}
-	slices.SortFunc(able, func(a, b *seat) int { return cmp.Or(cmp.Compare(b.room(), a.room()), a.self.Compare(b.self)) })
+	slices.SortFunc(able, func(a, b *seat) int { return cmp.Or(a.compareAsHolder(b), a.self.Compare(b.self)) })
 	return able
+}
+
+// lastLoss is when the last holder to fall silent was sent its batch, if several are silent. It is otherwise zero.
+//
+// A destroyed phone closes no link. After a raid most members may be gone, and to find that out a crew at a time would take minutes.
+func (h *hub) lastLoss() (at time.Duration) {
+	silent := 0
+	for _, l := range h.members {
+		if l.seat.late {
+			silent, at = silent+1, max(at, l.seat.owesSince)
+		}
+	}
+	if silent < severalHolders {
+		return 0
+	}
+	return at
+}
+
+// compareAsHolder puts the member with more room first, and among equals one that has been heard since the last loss.
+func (s *seat) compareAsHolder(other *seat) int {
+	if s.room() != other.room() || s.mayBeLost == other.mayBeLost {
+		return cmp.Compare(other.room(), s.room())
+	}
+	if s.mayBeLost {
+		return 1
+	}
+	return -1
 }

@@ -18,6 +18,8 @@ const (
 	// A destroyed phone refuses nothing, so the next hub is dialled too once a dial has taken this long.
 	dialPatience     = 600 * time.Millisecond
 	patiencePerPhone = 3 * time.Millisecond
+	// It gets at least this long while the phone's hubs are only silent, since the channel may be too.
+	silentChannelPatience = 2 * time.Second
 	// Once something has answered, the handshake gets longer, and more at a large site. There all phones dial at once, and
 	// if each gave up and dialled again, the channel would carry nothing but handshakes.
 	greetingPatience = time.Second
@@ -254,7 +256,7 @@ func (m *Mesh) promising(c *candidate) bool {
 	if l := c.link; l != nil {
 		patience := dialPatience + m.perPhone(patiencePerPhone) + m.channel.lag
 		if m.keepsFastHub() { // no hub is outrun yet, so the channel may be what is silent
-			patience = dialTimeout / 2
+			patience = max(patience, silentChannelPatience)
 		}
 		if l.connected {
 			patience = greetingPatience + m.perPhone(greetingPerPhone) + greetingRoundTrips*l.dialTook

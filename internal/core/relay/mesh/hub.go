@@ -55,6 +55,7 @@ type seat struct {
 	owes      bool            // it has been sent a batch, and has not answered
 	owesSince time.Duration   // by Mesh.running
 	late      bool
+	mayBeLost bool // when the crew was last chosen, it had not been heard since several holders fell silent
 }
 
 type waitingOffer struct {

@@ -87,6 +87,38 @@ func TestCopyingGoesOnWhenTheReadyHubIsLostWithTheServer(t *testing.T) {
 	}
 }
 
+// Four wards of six are lost, and the hub still has their links.
+func TestCopyingRecoversSoonAfterARaidThatTakesMostWards(t *testing.T) {
+	for name, raid := range map[string]struct {
+		hubsLost int
+		longest  time.Duration
+	}{
+		"no hub is lost": {0, 3 * time.Second},
+		"one is":         {1, 9 * time.Second},
+		"both are":       {2, 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := afterServer(180, 20)
+			c.writesPerS = 20
+			c.play(40 * time.Second)
+			hubs := c.phones[179].routes()
+			for i, p := range c.phones {
+				rank := slices.IndexFunc(hubs, func(l *link) bool { return l.twin == nil && l.peer == p.self.Phone })
+				if rank < 0 && i%6 < 4 || rank >= 0 && rank < raid.hubsLost {
+					c.lose(p)
+				}
+			}
+			if waited := c.longestWait(c.local, 20*time.Second); waited > raid.longest {
+				t.Errorf("a write took %v to be copied", waited)
+			}
+			if waited := c.longestWait(c.local, 5*time.Second); waited > promised {
+				t.Errorf("20 s later, a write took %v to be copied", waited)
+			}
+		})
+	}
+}
+
 func TestCopyingRecoversWhenTheOnlyHubTurnsSlow(t *testing.T) {
 	t.Parallel()
 	c := afterServer(180, 20)
