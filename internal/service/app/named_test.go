@@ -120,7 +120,10 @@ func TestAPhoneWhoseHubIsNotEnoughAsksBeforeBloodIsGiven(t *testing.T) {
 	})
 	t.Run("only the hub has the server", func(t *testing.T) {
 		inWard(t, func(t *testing.T, w *darkWard) {
-			beas := w.fitRadio(&w.bea)
+			w.bea.Close()
+			beas := &radio{site: w.testSite}
+			w.bea.App = must(Open(Config{Store: w.bea.records, Cache: w.bea.cache, Dial: beas.dial, DialHub: w.hubs.dial, Origin: "https://site.test"}))
+			t.Cleanup(w.bea.Close)
 			w.stockAUnit()
 			beas.setReach(false)
 			w.work(time.Minute)
