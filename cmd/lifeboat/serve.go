@@ -24,6 +24,7 @@ import (
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/api"
+	"lifeboat/internal/service/api/bound"
 	"lifeboat/internal/service/cases"
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
@@ -31,7 +32,7 @@ import (
 	"lifeboat/web"
 )
 
-// serverGCPercent lets the heap reach 1.7 times what is live. A rebuild sets the peak, and makes little garbage.
+// serverGCPercent lets the heap reach 1.7 times what is live, while it is small. Then bound.Frugal holds it back.
 const serverGCPercent = 70
 
 // summariseEvery is how often the summaries of charts are brought up to date and saved.
@@ -67,6 +68,7 @@ func newServeCommand(cfg *serverhost.Config) *cobra.Command {
 				}
 			}
 			debug.SetGCPercent(serverGCPercent)
+			defer bound.Frugal()()
 			return serve(cmd, *cfg)
 		},
 	}

@@ -162,8 +162,8 @@ func (s *site) ageSnapshots() {
 			section := directory.Guide{}.With(s.cfg.DirectoryKey.Unlock(part)).Snapshot()
 			section.Shortlist = nil
 			for entity, chart := range section.Charts {
-				section.Charts[entity] = slices.DeleteFunc(chart, func(e event.Entry) bool { return clinic.Care{}.Routine(e.Kind) })
-				section.Carried[entity] = directory.Carried{Depth: census.Essentials}
+				essentials := slices.DeleteFunc(chart.Entries(), func(e event.Entry) bool { return clinic.Care{}.Routine(e.Kind) })
+				section.Add(entity, essentials, directory.Carried{Depth: census.Essentials})
 			}
 			kept.Keep(signer.Section(part.Name.Span[0], number, section))
 		}

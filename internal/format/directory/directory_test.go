@@ -186,7 +186,7 @@ func TestASnapshotLendsWhatCareNeedsAndNothingElse(t *testing.T) {
 func TestASnapshotIsRefusedWhereItCouldMislead(t *testing.T) {
 	h := drawn(1)
 	snapshot := h.guide(t).Snapshot()
-	old := snapshot.Charts[patient(0)][1]
+	old := snapshot.Charts[patient(0)].Entries()[1]
 	for name, change := range map[string]func(chart history, known *event.Spans) history{
 		"a second stamp of a lent entry": func(chart history, _ *event.Spans) history {
 			chart[0].ID = old.ID
@@ -238,8 +238,9 @@ func TestASnapshotIsRefusedIfALentEntryDependsOnOneThatIsStampedLater(t *testing
 	} {
 		h := drawn(1)
 		snapshot := h.guide(t).Snapshot()
-		lent := &snapshot.Charts[patient(0)][1]
-		lent.Fields = lent.Fields.WithEdges(nil, []event.ID{c.named})
+		lent := snapshot.Charts[patient(0)].Entries()
+		lent[1].Fields = lent[1].Fields.WithEdges(nil, []event.ID{c.named})
+		snapshot.Add(patient(0), lent, snapshot.Carried[patient(0)])
 		back := h.outside(snapshot.Covers)
 		chart := back.of(patient(0))
 		chart[0].ID = c.stamped
@@ -484,7 +485,7 @@ func TestAStayOfManyMonthsHasASectionToItself(t *testing.T) {
 	for _, part := range h.press(t).Parts(h.plan(), directory.Holding{}, 1, 1<<30) {
 		if snapshot := (directory.Guide{}).With([]directory.Part{part}).Snapshot(); part.Name.Kind.IsSection() {
 			sections = append(sections, snapshot.Entities())
-			lent += len(snapshot.Charts[patient(2)])
+			lent += snapshot.Charts[patient(2)].Len()
 		}
 	}
 	if want := [][]event.Entity{{patient(3)}, {patient(2)}, {patient(1)}}; lent != essentials || !reflect.DeepEqual(sections, want) {

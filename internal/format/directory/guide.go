@@ -97,10 +97,8 @@ func (s *Snapshot) Entities() []event.Entity {
 // Within is the entries at some positions, once each and in order.
 func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 	for _, chart := range s.Charts {
-		for i := range chart {
-			if set.Has(chart[i].Position) {
-				entries = append(entries, chart[i])
-			}
+		if slices.ContainsFunc(chart.positions, set.Has) {
+			entries = append(entries, slices.DeleteFunc(chart.Entries(), func(e event.Entry) bool { return !set.Has(e.Position) })...)
 		}
 	}
 	slices.SortFunc(entries, byPosition)
@@ -110,10 +108,8 @@ func (s *Snapshot) Within(set event.Spans) (entries []event.Entry) {
 // HasAny reports whether it has an entry whose position passes a test.
 func (s *Snapshot) HasAny(test func(event.Position) bool) bool {
 	for _, chart := range s.Charts {
-		for i := range chart {
-			if test(chart[i].Position) {
-				return true
-			}
+		if slices.ContainsFunc(chart.positions, test) {
+			return true
 		}
 	}
 	return false
@@ -125,12 +121,12 @@ func (s *Snapshot) HasAny(test func(event.Position) bool) bool {
 // It fails if the snapshot does not have the chart, if the two disagree, or if position order may not be the order
 // of history as far as the snapshot reaches. The chart must then wait for its pages.
 func (s *Snapshot) Lend(entity event.Entity, history []event.Entry, known, exist event.Spans) (merged []event.Entry, lent int, ok bool) {
-	chart, listed := s.Charts[entity]
-	if !listed {
+	if _, listed := s.Charts[entity]; !listed {
 		return nil, 0, false
 	}
+	chart := s.Charts[entity].Entries()
 	old, later := s.split(history)
-	if !slices.IsSortedFunc(old, byPosition) || !s.Agrees(entity, old, known) {
+	if !slices.IsSortedFunc(old, byPosition) || !s.agrees(chart, old, known) {
 		return nil, 0, false
 	}
 	merged = make([]event.Entry, 0, len(chart)+len(history))
@@ -172,14 +168,18 @@ func (s *Snapshot) split(history []event.Entry) (old, later []event.Entry) {
 // Agrees reports whether a chart's stamps, which are in order of position and from the known positions, bear out the
 // snapshot: they have its entries, and no essential one that it left out.
 func (s *Snapshot) Agrees(entity event.Entity, stamps []event.Entry, known event.Spans) bool {
-	chart := s.Charts[entity]
+	return s.agrees(s.Charts[entity].Entries(), stamps, known)
+}
+
+func (s *Snapshot) agrees(chart, stamps []event.Entry, known event.Spans) bool {
+	var comparing comparer
 	included := map[event.ID]bool{}
 	for _, e := range chart {
 		if len(stamps) > 0 {
 			included[e.ID] = true
 		}
 		at, found := slices.BinarySearchFunc(stamps, e, byPosition)
-		if found && !same(stamps[at], e) || !found && known.Has(e.Position) {
+		if found && !comparing.same(stamps[at], e) || !found && known.Has(e.Position) {
 			return false
 		}
 	}
@@ -193,8 +193,7 @@ func (s *Snapshot) Sieve(entity event.Entity) event.Thinner {
 	var kept []event.Entry
 	return func(stamps []event.Entry) []event.Entry {
 		for _, e := range stamps[len(kept):] {
-			_, lent := slices.BinarySearchFunc(s.Charts[entity], e, byPosition)
-			if lent || e.Essential && s.Covers.Has(e.Position) {
+			if s.Charts[entity].has(e.Position) || e.Essential && s.Covers.Has(e.Position) {
 				e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 				kept = append(kept, e)
 			}
@@ -203,12 +202,16 @@ func (s *Snapshot) Sieve(entity event.Entity) event.Thinner {
 	}
 }
 
+// A comparer keeps its memory from one comparison to the next.
+type comparer struct{ held, lent []byte }
+
 // same compares an entry, which may lack its body, with one of the snapshot's.
-func same(held, lent event.Entry) bool {
+func (c *comparer) same(held, lent event.Entry) bool {
 	if held.Body == nil {
 		held.Body = lent.Body
 	}
-	return bytes.Equal(held.Append(nil), lent.Append(nil))
+	c.held, c.lent = held.Append(c.held[:0]), lent.Append(c.lent[:0])
+	return bytes.Equal(c.held, c.lent)
 }
 
 // inAuthorsOrder reports whether no entry from outside the known positions is followed by the same event, or by one

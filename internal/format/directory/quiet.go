@@ -22,7 +22,7 @@ type candidate struct {
 	entity  event.Entity
 	size    int            // how many entries the snapshot would have
 	outline int            // and about how many, if it had only an outline
-	entries []event.Entry  // those, unless the chart is quiet: there may be too many such charts to hold
+	entries Chart          // those, unless the chart is quiet: there may be too many such charts to hold
 	last    event.Position // of its newest entry of any kind
 	Carried
 }

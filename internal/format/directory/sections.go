@@ -48,7 +48,7 @@ func addToSections(sections []*Snapshot, chart candidate) []*Snapshot {
 		last = &Snapshot{Covers: last.Covers, Ends: last.Ends, Edition: last.Edition}
 		sections = append(sections, last)
 	}
-	last.Add(chart.entity, chart.entries, chart.Carried)
+	last.add(chart.entity, chart.entries, chart.Carried)
 	return sections
 }
 

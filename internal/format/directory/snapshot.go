@@ -21,8 +21,8 @@ const (
 // needs. A chart may have none.
 type Snapshot struct {
 	Covers event.Spans
-	Ends   []int64                        // for each of those spans, a time by which all of it was stamped, in Unix seconds
-	Charts map[event.Entity][]event.Entry // in order of position
+	Ends   []int64 // for each of those spans, a time by which all of it was stamped, in Unix seconds
+	Charts map[event.Entity]Chart
 	// Edition is that of the census.Care that said what is essential.
 	Edition int
 	// Carried says how much of each chart is here.
@@ -47,21 +47,23 @@ type annex struct {
 	Shortlist *census.Shortlist
 }
 
-// Add puts in one chart's entries, if there is room.
+// Add puts in one chart's entries, which are in order of position, if they are well formed and there is room.
 func (s *Snapshot) Add(entity event.Entity, entries []event.Entry, carried Carried) {
-	bodies := 0
-	for i := range entries {
-		bodies += len(entries[i].Body)
+	if chart, err := newChart(entries); err == nil {
+		s.add(entity, chart, carried)
 	}
-	if !fitsSection(s.entries+len(entries), s.bodies+bodies) {
+}
+
+func (s *Snapshot) add(entity event.Entity, chart Chart, carried Carried) {
+	if !fitsSection(s.entries+chart.Len(), s.bodies+chart.bodies) {
 		return
 	}
 	if s.Charts == nil {
-		s.Charts, s.Carried = map[event.Entity][]event.Entry{}, map[event.Entity]Carried{}
+		s.Charts, s.Carried = map[event.Entity]Chart{}, map[event.Entity]Carried{}
 	}
-	s.Charts[entity], s.Carried[entity] = entries, carried
-	s.entries += len(entries)
-	s.bodies += bodies
+	s.Charts[entity], s.Carried[entity] = chart, carried
+	s.entries += chart.Len()
+	s.bodies += chart.bodies
 }
 
 func fitsSection(entries, bodies int) bool { return entries <= maxEntries && bodies <= maxBodies }
@@ -86,9 +88,9 @@ func standIn(covers event.Spans) event.Position {
 
 // Section signs one section of a snapshot, whose last volume has the given span.
 func (s Signer) Section(last event.Span, number int, snapshot *Snapshot) Part {
-	var entries []event.Entry
+	entries := make([]event.Entry, 0, snapshot.entries)
 	for _, chart := range snapshot.Charts {
-		entries = append(entries, chart...)
+		entries = append(entries, chart.Entries()...)
 	}
 	slices.SortFunc(entries, byPosition)
 	entries = slices.CompactFunc(entries, func(a, b event.Entry) bool { return a.Position == b.Position })
@@ -174,23 +176,23 @@ func openSnapshot(p Part) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity][]event.Entry{}, Edition: packed.edition()}
+	s := &Snapshot{Covers: packed.Covers, Ends: packed.Ends, Charts: map[event.Entity]Chart{}, Edition: packed.edition()}
 	s.Carried, s.Shortlist = map[event.Entity]Carried{}, more.Shortlist
-	lengths := map[event.Entity]int{} // a snapshot stays in memory, so its charts get no spare room
+	byEntity := map[event.Entity][]int{}
 	for i := range entries {
 		for _, entity := range entries[i].Entities {
-			lengths[entity]++
+			byEntity[entity] = append(byEntity[entity], i)
 		}
 	}
+	var own []event.Entry
 	for i, entity := range entities {
+		own = own[:0]
+		for _, n := range byEntity[entity] {
+			own = append(own, entries[n])
+		}
 		s.Carried[entity] = more.Carried[i]
-		s.Charts[entity] = slices.Grow([]event.Entry(nil), lengths[entity])
-	}
-	for _, e := range entries {
-		for _, entity := range e.Entities {
-			if chart, listed := s.Charts[entity]; listed {
-				s.Charts[entity] = append(chart, e)
-			}
+		if s.Charts[entity], err = newChart(own); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil

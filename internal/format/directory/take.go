@@ -35,7 +35,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 		case !listed[entity]:
 			left = append(left, chart)
 		case chart.last.Before(quietBefore):
-			chart.entries = nil
+			chart.entries = Chart{}
 			fallthrough
 		default:
 			inUse = append(inUse, chart)
@@ -46,7 +46,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 	add := func(charts []candidate, forCare bool) error {
 		for _, chart := range charts {
 			ok := true
-			if len(chart.entries) < chart.size {
+			if chart.entries.Len() < chart.size {
 				if chart, ok, err = candidateOf(chart.entity, forCare, covers, from); err != nil {
 					return err
 				}
@@ -78,7 +78,8 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 func partnersOf(sections []*Snapshot, covers event.Spans, from Source) (partners []candidate, _ error) {
 	named := map[event.Entity]bool{}
 	for _, s := range sections {
-		for entity, entries := range s.Charts {
+		for entity, chart := range s.Charts {
+			entries := chart.Entries()
 			for i := range entries {
 				for _, other := range entries[i].Entities {
 					if !census.SameType(from.Care, entity, other) && from.Care.HasSpellings(other) {
@@ -164,20 +165,22 @@ func candidateOf(entity event.Entity, inUse bool, covers event.Spans, from Sourc
 		return candidate{}, false, err
 	}
 	chart := candidate{entity: entity, last: c.last}
+	var entries []event.Entry
 	if !c.cut {
-		chart.entries, ok = marked(c.entries, from.Care.Carry(entity, c.entries, inUse), from.Care)
+		entries, ok = marked(c.entries, from.Care.Carry(entity, c.entries, inUse), from.Care)
 		chart.Depth = census.Outline
-		if inUse || len(chart.entries) == c.count {
+		if inUse || len(entries) == c.count {
 			chart.Depth = census.ForCare
 		}
 	}
 	if !ok {
-		chart.entries, ok = marked(c.entries, make([]bool, len(c.entries)), from.Care)
+		entries, ok = marked(c.entries, make([]bool, len(c.entries)), from.Care)
 		chart.Depth = census.Essentials
 	}
-	chart.outline = countOutline(chart.entries, from.Care)
-	chart.size, chart.Omitted = len(chart.entries), c.count-len(chart.entries)
-	return chart, ok, nil
+	chart.outline = countOutline(entries, from.Care)
+	chart.size, chart.Omitted = len(entries), c.count-len(entries)
+	chart.entries, err = newChart(entries)
+	return chart, ok && err == nil, nil
 }
 
 // countOutline is about how many of some entries a chart's outline has.
@@ -238,7 +241,7 @@ func (c *covered) shorten(entity event.Entity, care census.Care) (weight int) {
 	return weight
 }
 
-// marked copies the entries that are marked, are essential, or are not routine, as a move is not. It fails if one of the
+// marked gives the entries that are marked, are essential, or are not routine, as a move is not. It fails if one of the
 // first two sorts has no body, or if they are too many for a snapshot.
 func marked(history []event.Entry, marks []bool, care census.Care) (entries []event.Entry, ok bool) {
 	bodies := 0
@@ -248,7 +251,6 @@ func marked(history []event.Entry, marks []bool, care census.Care) (entries []ev
 			return nil, false
 		}
 		if needed || e.Body != nil && !care.Routine(e.Kind) && !care.Attachment(e.Kind) {
-			e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 			entries = append(entries, e)
 			bodies += len(e.Body)
 		}

@@ -44,8 +44,8 @@ func readStore(t *testing.T, st *memstore.Store, kinds map[string]int) (found []
 			if err := pack.Load(st, key, &part); err != nil {
 				t.Fatal(err)
 			}
-			for _, entries := range (directory.Guide{}).With(directory.Key{}.Unlock(part)).Snapshot().Charts {
-				show(entries)
+			for _, chart := range (directory.Guide{}).With(directory.Key{}.Unlock(part)).Snapshot().Charts {
+				show(chart.Entries())
 				kinds["chart in a snapshot"]++
 			}
 		default:

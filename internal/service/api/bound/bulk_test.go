@@ -26,3 +26,16 @@ func TestTheHeapIsKeptLeanOnlyWhileBulkIsHeld(t *testing.T) {
 		t.Errorf("the limit stays at %d", limit)
 	}
 }
+
+func TestGarbageNeverTakesAServerPastItsMemory(t *testing.T) {
+	const mib, overhead = 1 << 20, 60 << 20
+	for live := int64(0); live < 8<<30; live += 16 * mib {
+		limit := limitFor(live, overhead)
+		if garbage := limit - live - overhead; garbage < 100*mib || garbage < live/8 {
+			t.Errorf("with %d MiB live, the collector would run after every %d", live/mib, garbage/mib)
+		}
+		if live <= 768*mib && limit > 960*mib {
+			t.Errorf("with %d MiB live, the process would take %d", live/mib, limit/mib)
+		}
+	}
+}

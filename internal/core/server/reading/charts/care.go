@@ -108,7 +108,7 @@ func (v *CareView) chart(entity event.Entity) (Chart, directory.Carried, error) 
 	}
 	if v.snapshot.Carried[entity].Depth >= census.Outline {
 		chart, verdict, err := v.read(entity, v.After, v.readAfter)
-		untouched := len(chart.Entries) == len(v.snapshot.Charts[entity])
+		untouched := len(chart.Entries) == v.snapshot.Charts[entity].Len()
 		if err != nil || verdict.Depth == census.ForCare || verdict.Depth == census.Outline && untouched {
 			return chart, verdict, err
 		}
@@ -135,7 +135,7 @@ func (v *CareView) read(entity event.Entity, from *ledger.View, read func(event.
 	if merged, _, ok := v.snapshot.Lend(entity, chart.Entries, site.known.Minus(chart.hidden), site.extent); ok {
 		lent = v.snapshot.Carried[entity]
 		chart.Entries, chart.Spared = merged, true
-		verdict.Omitted = max(0, lent.Omitted+len(v.snapshot.Charts[entity])-v.covered(merged))
+		verdict.Omitted = max(0, lent.Omitted+v.snapshot.Charts[entity].Len()-v.covered(merged))
 	}
 	verdict.Depth = census.ForCare
 	// What is missing among the snapshot's positions leaves the chart as deep as the snapshot has it.

@@ -13,7 +13,7 @@ func (s *Snapshot) Lent() (charts []event.Entity, lender string) {
 		entries := 0
 		for entity, chart := range snapshot.Charts {
 			charts = append(charts, entity)
-			entries += len(chart)
+			entries += chart.Len()
 		}
 		lender += fmt.Sprintln(snapshot.Covers, entries)
 	}

@@ -128,7 +128,7 @@ func (s *Snapshot) FullestCharts() event.ChartReader { return s.WithLent(s.Chart
 // WithLent adds those entries to what any reader of the snapshot's charts gives.
 func (s *Snapshot) WithLent(read event.ChartReader) event.ChartReader {
 	return func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
-		lender := slices.IndexFunc(s.lenders, func(l *directory.Snapshot) bool { return len(l.Charts[entity]) > 0 })
+		lender := slices.IndexFunc(s.lenders, func(l *directory.Snapshot) bool { return l.Charts[entity].Len() > 0 })
 		if lender < 0 {
 			return read(entity, thin)
 		}
