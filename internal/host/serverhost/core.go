@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/host/link/sendqueue"
 	"lifeboat/internal/host/transport"
@@ -21,6 +23,12 @@ const (
 	jobsAhead = 512
 	// inputsAhead lets a link go on reading while the server is busy. Phones' speeds are judged by when messages come.
 	inputsAhead = 512
+	// mostUndrained is how many bytes of long messages the links may read beyond those that the server has dealt with. While its
+	// disk hangs it deals with none. A short message never waits for room.
+	mostUndrained = 32 << 20
+	shortMessage  = 4 << 10
+	// mostUnsent is how many bytes may wait for all the links together.
+	mostUnsent = 128 << 20
 )
 
 // A core runs one server.Server. One goroutine feeds it its inputs and drains it, another syncs the store, and
@@ -30,7 +38,10 @@ type core struct {
 	log     *slog.Logger
 	commits *committer
 	inputs  chan func(*server.Server)
+	room    *semaphore.Weighted // see mostUndrained
+	unsent  *sendqueue.Pool
 	jobs    chan server.Job
+	ctx     context.Context // ends with the core
 	cancel  context.CancelFunc
 	stopped chan struct{} // closed once no more inputs will run
 	running sync.WaitGroup
@@ -44,6 +55,7 @@ type core struct {
 	server    *server.Server
 	links     map[server.Conn]*sendqueue.Queue
 	lastConn  server.Conn
+	undrained int64 // the room that the messages since the last drain hold
 	barriers  []chan error
 	pauses    pauseWatch
 	hadPhones bool
@@ -65,7 +77,8 @@ func startCore(s *server.Server, st store.Store, source clock.Source, workers in
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &core{
 		clock: source, log: log, commits: newCommitter(st, log), inputs: make(chan func(*server.Server), inputsAhead),
-		jobs: make(chan server.Job, jobsAhead), cancel: cancel, stopped: make(chan struct{}),
+		room: semaphore.NewWeighted(mostUndrained), unsent: sendqueue.NewPool(mostUnsent),
+		jobs: make(chan server.Job, jobsAhead), ctx: ctx, cancel: cancel, stopped: make(chan struct{}),
 		hooks: h, server: s, links: map[server.Conn]*sendqueue.Queue{},
 	}
 	c.running.Go(func() { c.pump(ctx) })
@@ -167,7 +180,7 @@ func (c *core) serve(conn transport.Link) {
 	err := c.await(context.Background(), func(s *server.Server) {
 		c.lastConn++
 		id = c.lastConn
-		c.links[id] = sendqueue.New(conn)
+		c.links[id] = c.unsent.New(conn)
 		s.Accept(c.clock(), id, conn.Binding())
 	})
 	for first := true; err == nil; first = false {
@@ -177,8 +190,7 @@ func (c *core) serve(conn transport.Link) {
 			if first {
 				c.callers.hear(message, time.Now())
 			}
-			now := c.clock()
-			c.feed(func(s *server.Server) { s.Receive(now, id, message) })
+			err = c.receive(id, message)
 		}
 	}
 	c.feed(func(s *server.Server) {
@@ -186,6 +198,22 @@ func (c *core) serve(conn transport.Link) {
 		c.relays.forget(id)
 		s.Closed(c.clock(), id)
 	})
+}
+
+// receive feeds the server a message, once there is room for it. It fails if the core stops first.
+func (c *core) receive(from server.Conn, message []byte) error {
+	now, room := c.clock(), int64(0)
+	if len(message) > shortMessage {
+		room = int64(len(message))
+		if err := c.room.Acquire(c.ctx, room); err != nil {
+			return err
+		}
+	}
+	c.feed(func(s *server.Server) {
+		c.undrained += room
+		s.Receive(now, from, message)
+	})
+	return nil
 }
 
 func (c *core) work(ctx context.Context) {

@@ -66,6 +66,8 @@ func (c *core) drain() []server.Job {
 		return nil
 	}
 	out := c.server.Drain(c.clock())
+	c.room.Release(c.undrained)
+	c.undrained = 0
 	c.drained(c.server)
 	c.transferring.Store(c.server.Transferring())
 	if c.commits.failure() != nil {

@@ -19,10 +19,11 @@ const Limit = 32 << 20
 type Queue struct {
 	sink  Sink
 	limit int
+	pool  *Pool // may be nil
 
 	mu      sync.Mutex
 	waiting [][]byte
-	bytes   int
+	bytes   int // of those, and of the messages that are being written
 	writing bool
 	ended   bool
 	timer   *time.Timer // set while what is waiting has been put off
@@ -39,6 +40,7 @@ func (q *Queue) Send(messages ...[]byte) { q.SendWithin(0, messages...) }
 
 // SendWithin is Send, but the messages may wait so long for later ones, and then share their packets.
 func (q *Queue) SendWithin(wait time.Duration, messages ...[]byte) {
+	defer q.pool.relieve(q)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -47,13 +49,18 @@ func (q *Queue) SendWithin(wait time.Duration, messages ...[]byte) {
 		q.abandon()
 	default:
 		q.waiting = append(q.waiting, messages...)
-		q.bytes += size(messages)
+		q.setBytes(q.bytes + size(messages))
 		if wait == 0 {
 			q.startWriting()
 		} else if q.timer == nil && !q.writing {
 			q.timer = time.AfterFunc(wait, q.flush)
 		}
 	}
+}
+
+func (q *Queue) setBytes(bytes int) {
+	q.bytes = bytes
+	q.pool.note(q, bytes)
 }
 
 func (q *Queue) flush() {
@@ -99,6 +106,7 @@ func (q *Queue) Abandon() {
 
 func (q *Queue) abandon() {
 	q.waiting = nil
+	q.setBytes(0)
 	q.ended = true
 	q.sink.Close()
 }
@@ -112,7 +120,7 @@ func (q *Queue) write() {
 		q.mu.Unlock()
 		err := q.sink.Write(messages...)
 		q.mu.Lock()
-		q.bytes -= size(messages)
+		q.setBytes(max(0, q.bytes-size(messages))) // it has none if it was abandoned meanwhile
 		if err != nil {
 			q.abandon()
 		}

@@ -126,3 +126,42 @@ func TestAMessageThatMayWaitGoesWithTheNextOrWhenItsTimeIsUp(t *testing.T) {
 		expect(0, 6*time.Second)
 	})
 }
+
+func TestPeersThatStopReadingHoldNoMoreThanThePoolTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, peers = 1000, 50
+		pool, reader := NewPool(limit), tally{make(chan int, 1000)}
+		reading := pool.New(reader)
+		var sinks []*gate
+		var queues []*Queue
+		for range peers {
+			sinks = append(sinks, newGate())
+			queues = append(queues, pool.New(sinks[len(sinks)-1]))
+		}
+		for round := 1; round <= 20; round++ {
+			held := 0
+			for _, q := range queues {
+				q.Send(make([]byte, 10))
+			}
+			reading.Send(make([]byte, 10))
+			synctest.Wait()
+			for _, sink := range sinks {
+				if len(sink.closed) == 0 {
+					held += 10 * round
+				}
+			}
+			if held > limit || held < limit/4 {
+				t.Errorf("after %d rounds, those that are still connected have %d bytes waiting", round, held)
+			}
+			if _, open := <-reader.writes; !open {
+				t.Fatal("the peer that reads was cut off")
+			}
+		}
+		for _, sink := range sinks {
+			sink.pass <- errors.New("closed")
+		}
+		if synctest.Wait(); pool.total != 0 || len(pool.bytes) > 0 {
+			t.Errorf("with every peer gone, %d queues have %d bytes", len(pool.bytes), pool.total)
+		}
+	})
+}
