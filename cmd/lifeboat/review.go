@@ -23,10 +23,7 @@ func newReviewListCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
-				if rejected {
-					return printEach(ctx, cmd, c.Rejected)
-				}
-				return printEach(ctx, cmd, c.ForReview)
+				return c.ForReview(ctx, rejected, func(held control.Held) error { return printJSON(cmd.OutOrStdout(), held) })
 			})
 		},
 	}

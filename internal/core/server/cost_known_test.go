@@ -55,7 +55,9 @@ func TestAcceptingOneHeldRecordReadsFewOthers(t *testing.T) {
 		return false
 	})
 	check(t, s.server.AcceptEvents(ids[:1]))
-	knownbug.Expect(t, "S58", len(read) < notes/2, "it read the bodies of %d of %d", len(read), notes)
+	if len(read) >= notes/2 {
+		t.Errorf("it read the bodies of %d of %d", len(read), notes)
+	}
 }
 
 func TestAStatusCostsTheSameHoweverManyRecordsAreHeld(t *testing.T) {

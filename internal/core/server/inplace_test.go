@@ -31,7 +31,7 @@ func stolenOvernight(t *testing.T) (s *site, before []string) {
 }
 
 func (s *site) heldInOrder() (ids []event.ID) {
-	for _, e := range must(s.server.HeldForReview().InOrder()) {
+	for _, e := range must(s.server.HeldForReview().Agenda().InOrder()) {
 		ids = append(ids, e.ID)
 	}
 	return ids

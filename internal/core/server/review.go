@@ -21,9 +21,6 @@ func (s *Server) ChartsInReview() []event.Entity {
 	return slices.Collect(maps.Keys(s.rebuild.review.Charts(s.clock.Believed(), s.heldChartKeys)))
 }
 
-// Intruded is the events that are in the history and await review, since their phone had been revoked.
-func (s *Server) Intruded() ([]event.Event, error) { return s.rebuild.review.ReadIntruded() }
-
 // A HeldAct is an operator's act, or a thief's, that a server's revocation does not cover.
 type HeldAct = acts.HeldAct
 
@@ -73,19 +70,20 @@ func (s *Server) listReview() {
 	}
 }
 
+// NotAllHeld is why an acceptance of some events is refused, if only so many of them can be found.
+func NotAllHeld(found, of int) error {
+	return fmt.Errorf("only %d of those %d events are held for review", found, of)
+}
+
 // AcceptReviewed puts held events in the history. They keep their authors, ids and positions.
 // They stay in the store, and stop being listed.
 func (s *Server) AcceptReviewed(ids []event.ID) error {
 	if s.terms.Open() == 0 {
 		return ErrNotStamping
 	}
-	chosen := map[event.ID]bool{}
-	for _, id := range ids {
-		chosen[id] = true
-	}
-	events := slices.DeleteFunc(s.ForReview(), func(e event.Event) bool { return !chosen[e.ID] })
+	events := s.rebuild.review.EventsAmong(ids)
 	if len(events) != len(ids) {
-		return fmt.Errorf("only %d of those %d events are held for review", len(events), len(ids))
+		return NotAllHeld(len(events), len(ids))
 	}
 	entries, events, err := s.rebuild.review.AtOwnPositions(s.rebuild.review.WithoutEntering(events))
 	if err != nil {
@@ -167,7 +165,10 @@ func (s *Server) fillHoles(events []event.Event) (unstamped []event.Event, err e
 // history, and those that are there already lose their flag.
 func (s *Server) AcceptEvents(ids []event.ID) error {
 	intruded := s.rebuild.review.Intruded()
-	isIntruded := func(id event.ID) bool { return slices.Contains(intruded, id) }
+	isIntruded := func(id event.ID) bool {
+		_, found := slices.BinarySearchFunc(intruded, id, event.ID.Compare)
+		return found
+	}
 	held := slices.DeleteFunc(slices.Clone(ids), isIntruded)
 	if err := s.AcceptReviewed(held); err != nil {
 		return err

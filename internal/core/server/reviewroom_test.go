@@ -96,7 +96,7 @@ func TestAnAcceptedRecordIsNotListedAgainWhileARestartedServerReadsItsHistory(t 
 	if s.server.Has(allergy) {
 		t.Fatal("the history was not to be read yet")
 	}
-	if listed, st := must(s.server.HeldForReview().InOrder()), s.server.Status(); len(listed)+st.ForReview > 0 {
+	if listed, st := must(s.server.HeldForReview().Agenda().InOrder()), s.server.Status(); len(listed)+st.ForReview > 0 {
 		t.Errorf("%v is listed, and %d counted", listed, st.ForReview)
 	}
 	if s.server.RejectEvents([]event.ID{allergy}) == nil {

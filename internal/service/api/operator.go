@@ -70,6 +70,11 @@ func (a *api) act(w http.ResponseWriter, r *http.Request, f func(*server.Server)
 	if err := a.change(r, f); err != nil {
 		return err
 	}
+	return a.confirm(w, r)
+}
+
+// confirm answers once the acts so far are safe, or says what they still wait for.
+func (a *api) confirm(w http.ResponseWriter, r *http.Request) error {
 	pending, err := control.AwaitSafe(r.Context(), a.host)
 	if err != nil {
 		return reply.With(http.StatusServiceUnavailable, err)

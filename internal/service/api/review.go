@@ -1,10 +1,14 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/api/reply"
 	"lifeboat/internal/service/control"
@@ -17,29 +21,37 @@ const (
 )
 
 // firstHeld is as much of a list as a browser is shown.
-func firstHeld(held []control.Held) []control.Held {
-	shown := append([]control.Held{}, held[:min(len(held), mostForReview)]...)
-	for i := range shown {
-		if body := shown[i].Body; len(body) > longestReviewed || event.TooDeep(body) {
-			shown[i].Body, _ = json.Marshal(map[string]int{"bytes_not_shown": len(body)}) // a map of numbers always encodes
+func firstHeld(list control.ReviewList, items []review.Item) ([]control.Held, error) {
+	shown := []control.Held{}
+	for _, item := range items[:min(len(items), mostForReview)] {
+		held, err := list.Read(item)
+		if err != nil {
+			return nil, err
 		}
+		if len(held.Body) > longestReviewed || event.TooDeep(held.Body) {
+			held.Body, _ = json.Marshal(map[string]int{"bytes_not_shown": len(held.Body)}) // a map of numbers always encodes
+		}
+		held.Body = bytes.Clone(held.Body) // it may lie in a whole page
+		shown = append(shown, held)
 	}
-	return shown
+	return shown, nil
 }
 
 // forReview lists the first of the events that wait for review, and counts them all. It lists the first rejected events
 // and held acts too.
 func (a *api) forReview(w http.ResponseWriter, r *http.Request) error {
-	waiting, rejected, err := control.ForReview(r.Context(), a.host)
+	list, err := control.ListForReview(r.Context(), a.host)
 	if err != nil {
 		return reply.With(http.StatusServiceUnavailable, err)
 	}
+	waiting, errWaiting := firstHeld(list, list.Waiting)
+	rejected, errRejected := firstHeld(list, list.Rejected)
 	acts, err := control.HeldActs(r.Context(), a.host)
-	if err != nil {
+	if err := cmp.Or(errWaiting, errRejected, err); err != nil {
 		return reply.With(http.StatusServiceUnavailable, err)
 	}
 	return reply.JSON(w, http.StatusOK, map[string]any{
-		"events": firstHeld(waiting), "total": len(waiting), "rejected": firstHeld(rejected), "acts": acts[:min(len(acts), mostForReview)],
+		"events": waiting, "total": len(list.Waiting), "rejected": rejected, "acts": acts[:min(len(acts), mostForReview)],
 	})
 }
 
@@ -51,7 +63,13 @@ func (a *api) accept(w http.ResponseWriter, r *http.Request) error {
 	if len(in.IDs) == 0 {
 		return reply.Errorf(http.StatusBadRequest, `give the "ids" of the events to accept`)
 	}
-	return a.act(w, r, func(s *server.Server) error { return s.AcceptEvents(in.IDs) })
+	err := control.AcceptInParts(r.Context(), a.host, in.IDs, func(accept func(*server.Server) error) error { return a.change(r, accept) })
+	if _, refused := errors.AsType[*reply.Error](err); refused {
+		return err
+	} else if err != nil {
+		return reply.With(http.StatusServiceUnavailable, err)
+	}
+	return a.confirm(w, r)
 }
 
 func (a *api) reject(w http.ResponseWriter, r *http.Request) error {

@@ -44,7 +44,7 @@ func TestAChartIsWholeWithNoServerThoughARejectedRecordLiesBetweenAcceptedOnes(t
 		night = s.open(Config{Store: night.records, Cache: night.cache})
 		night.use(3*saveEvery, onScreen)
 		s.do(func(srv *server.Server) {
-			held := must(srv.HeldForReview().InOrder())
+			held := must(srv.HeldForReview().Agenda().InOrder())
 			must(0, srv.RejectEvents([]event.ID{held[1].ID}))
 			must(0, srv.AcceptEvents([]event.ID{held[0].ID, held[2].ID}))
 		})

@@ -3,19 +3,25 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"time"
 
 	"lifeboat/internal/core/server"
+	"lifeboat/internal/core/server/rebuild/review"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/service/api/bound"
 )
 
 const (
-	forReviewCommand command[struct{}, []Held]     = "/for-review"
-	acceptCommand    command[[]event.ID, struct{}] = "/accept"
-	rejectCommand    command[[]event.ID, struct{}] = "/reject"
-	rejectedCommand  command[struct{}, []Held]     = "/rejected"
+	// Each of these answers with an array of Held, as it reads them.
+	forReviewPath = "/for-review"
+	rejectedPath  = "/rejected"
+
+	acceptCommand command[[]event.ID, struct{}] = "/accept"
+	rejectCommand command[[]event.ID, struct{}] = "/reject"
 )
 
 // Held is an event of a revoked phone or server, which is kept out of the history until an operator accepts it.
@@ -32,66 +38,100 @@ type Held struct {
 	Rejected  bool `json:"rejected,omitempty"`
 }
 
-// ForReview lists the held events, in each author's order.
-func (c *Client) ForReview(ctx context.Context) ([]Held, error) {
-	return forReviewCommand.call(ctx, c, struct{}{})
-}
-
-func (h handlers) forReview(ctx context.Context, _ struct{}) ([]Held, error) {
-	waiting, _, err := ForReview(ctx, h.backend)
-	return waiting, err
-}
-
-// Rejected lists the held events that an operator has rejected.
-func (c *Client) Rejected(ctx context.Context) ([]Held, error) {
-	return rejectedCommand.call(ctx, c, struct{}{})
-}
-
-func (h handlers) rejected(ctx context.Context, _ struct{}) ([]Held, error) {
-	_, rejected, err := ForReview(ctx, h.backend)
-	return rejected, err
-}
-
-// ForReview gives both of those lists, for a server in this process.
-func ForReview(ctx context.Context, backend Backend) (waiting, rejected []Held, _ error) {
-	all, err := allHeld(ctx, backend)
-	for _, held := range all {
-		if held.Rejected {
-			rejected = append(rejected, held)
-		} else {
-			waiting = append(waiting, held)
+// ForReview visits the events that wait for review, or else those that an operator has rejected.
+func (c *Client) ForReview(ctx context.Context, rejected bool, visit func(Held) error) error {
+	path := forReviewPath
+	if rejected {
+		path = rejectedPath
+	}
+	response, err := c.post(ctx, path, struct{}{})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	list := json.NewDecoder(response.Body)
+	opening, err := list.Token()
+	for err == nil && list.More() {
+		var held Held
+		if err = list.Decode(&held); err == nil {
+			if err := visit(held); err != nil {
+				return err
+			}
 		}
 	}
-	return waiting, rejected, err
+	if err == nil && opening != nil { // a server of 0.8.0 says null for none
+		_, err = list.Token()
+	}
+	if err != nil {
+		return fmt.Errorf("the list was cut short: %w", err)
+	}
+	return nil
 }
 
-func allHeld(ctx context.Context, backend Backend) ([]Held, error) {
-	var errIntruded, errOrder error
-	held, err := query(ctx, backend, func(s *server.Server) (held []Held) {
-		var intruded, waiting []event.Event
-		intruded, errIntruded = s.Intruded()
-		waiting, errOrder = s.HeldForReview().InOrder()
-		snapshot := s.Snapshot()
-		for i, e := range slices.Concat(intruded, waiting) {
-			held = append(held, Held{
-				ID: e.ID, Author: snapshot.Author(e.ID), Time: time.UnixMilli(e.Time).UTC().Format(time.RFC3339),
-				Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body, InHistory: i < len(intruded),
-				Rejected: i >= len(intruded) && s.Roster().Rejected(e.ID),
-			})
+func (h handlers) listForReview(rejected bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		list, err := ListForReview(r.Context(), h.backend)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
 		}
-		return held
+		items := list.Waiting
+		if rejected {
+			items = list.Rejected
+		}
+		_, _ = io.WriteString(w, "[") // writing fails only if the caller has gone
+		for i, item := range items {
+			if i > 0 {
+				_, _ = io.WriteString(w, ",")
+			}
+			if held, err := list.Read(item); err != nil || json.NewEncoder(w).Encode(held) != nil {
+				panic(http.ErrAbortHandler) // breaks the connection, so that part of the list is not taken for all of it
+			}
+		}
+		_, _ = io.WriteString(w, "]\n")
+	}
+}
+
+// A ReviewList names the events under review. Any first part of those that wait can be accepted before the rest.
+type ReviewList struct {
+	Waiting, Rejected []review.Item
+
+	agenda review.Agenda
+	names  *server.Snapshot
+}
+
+// ListForReview is for a server in this process. The list has no event's body.
+func ListForReview(ctx context.Context, backend Backend) (ReviewList, error) {
+	const perItem, lightList = 256, 8 << 20
+	list, err := query(ctx, backend, func(s *server.Server) ReviewList {
+		return ReviewList{agenda: s.HeldForReview().Agenda(), names: s.Snapshot()}
 	})
-	return held, errors.Join(err, errIntruded, errOrder)
+	if bytes := perItem * int64(list.agenda.Len()); err == nil && bytes > lightList {
+		err = bound.Hold(ctx, bytes)
+	}
+	if err != nil {
+		return ReviewList{}, err
+	}
+	items, err := list.agenda.InOrder()
+	for _, item := range items {
+		if item.Rejected {
+			list.Rejected = append(list.Rejected, item)
+		}
+	}
+	list.Waiting = slices.DeleteFunc(items, func(item review.Item) bool { return item.Rejected })
+	return list, err
 }
 
-// Accept puts held events into the history, under their own ids and authors.
-func (c *Client) Accept(ctx context.Context, ids []event.ID) error {
-	_, err := acceptCommand.call(ctx, c, ids)
-	return err
-}
-
-func (h handlers) accept(ctx context.Context, ids []event.ID) (struct{}, error) {
-	return change(ctx, h.backend, func(s *server.Server) error { return s.AcceptEvents(ids) })
+// Read gives one of the list's events.
+func (l ReviewList) Read(item review.Item) (Held, error) {
+	e, err := l.agenda.Read(item)
+	if err != nil {
+		return Held{}, err
+	}
+	return Held{
+		ID: e.ID, Author: l.names.Author(e.ID), Time: time.UnixMilli(e.Time).UTC().Format(time.RFC3339),
+		Entity: e.Entities[0], Also: e.Entities[1:], Kind: e.Kind, Body: e.Body, InHistory: item.InHistory, Rejected: item.Rejected,
+	}, nil
 }
 
 // Reject sets held events aside as false. They are kept, and can still be accepted.

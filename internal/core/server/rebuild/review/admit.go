@@ -129,7 +129,7 @@ func (q *Queue) inReview(e *event.Event) (arrival.Content, error) {
 	case errors.Is(err, store.ErrUnreadable):
 		return arrival.Nothing, err
 	case err != nil:
-		q.damaged = append(q.damaged, held.Key(e.ID))
+		q.damaged.note(held.Key(e.ID))
 		return arrival.Nothing, nil
 	case sameContent(&stored, e):
 		return arrival.Same, nil

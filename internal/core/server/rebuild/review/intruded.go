@@ -98,18 +98,6 @@ func (q *Queue) eventInHistory(id event.ID) (event.Event, error) {
 	return q.eventAt(stamps[slices.IndexFunc(stamps, q.history.Ledger.Holds)])
 }
 
-// ReadIntruded reads those events.
-func (q *Queue) ReadIntruded() (events []event.Event, err error) {
-	for _, id := range q.Intruded() {
-		e, err := q.eventInHistory(id)
-		if err != nil {
-			return nil, err
-		}
-		events = append(events, e)
-	}
-	return events, nil
-}
-
 // Exceptions is what a standing must say of the writing of revoked phones and servers.
 func (q *Queue) Exceptions() (except []string) {
 	count := func(n int, what string) {

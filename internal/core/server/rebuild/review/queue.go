@@ -1,7 +1,6 @@
 package review
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -29,7 +28,7 @@ type Queue struct {
 	listed    listing        // as it was when records were last put on the roster
 	sightings map[event.ID]sighting
 	unsettled map[event.ID]bool // those that have not been compared with what the history has under their ids
-	damaged   []string          // the keys of records that could not be read
+	damaged   damage
 
 	lacked map[event.ID][]event.Span // the void positions of events that have not come
 
@@ -146,28 +145,29 @@ func (q *Queue) HoldAll(events []event.Event) {
 
 // Events reads the held events that are not in the history, in each author's order. One that has been accepted stays in
 // the store, and is no longer listed.
-func (q *Queue) Events() (events []event.Event) {
-	for key := range q.sizes {
-		e, err := held.Read(q.store, key)
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing) {
-			q.damaged = append(q.damaged, key)
+// It is for a caller who has memory for them all; see Agenda.
+func (q *Queue) Events() []event.Event { return q.EventsAmong(q.IDs()) }
+
+// EventsAmong is those of the Events that have some ids. It reads no others.
+func (q *Queue) EventsAmong(ids []event.ID) (events []event.Event) {
+	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(ids), event.ID.Compare)) {
+		if !q.Has(id) || q.history.HasEvent(id) {
+			continue
 		}
-		if err == nil && !q.history.HasEvent(e.ID) {
+		if e, _, err := q.damaged.read(q.store, held.Key(id)); err == nil {
 			events = append(events, e)
 		}
 	}
-	slices.SortFunc(events, func(a, b event.Event) int { return a.ID.Compare(b.ID) })
 	return events
 }
 
-// DeleteDamaged deletes the records that Events has found damaged. If there were any, the server must start afresh, so
+// DeleteDamaged deletes the records that a reader has found damaged. If there were any, the server must start afresh, so
 // that it fetches those events again from whoever has them.
 func (q *Queue) DeleteDamaged() (deleted bool) {
-	for _, key := range q.damaged {
+	for _, key := range q.damaged.take() {
 		q.store.Delete(key)
 		deleted = true
 	}
-	q.damaged = nil
 	return deleted
 }
 

@@ -34,22 +34,6 @@ func (q *Queue) noteStampOf(id event.ID, at event.Position) {
 // Voids gives the event at each void position that is known.
 func (q *Queue) Voids() (map[event.Position]event.ID, error) { return held.Voids(q.store) }
 
-// InOrder is the Events that are left to decide, each after those that it may have seen. So any first part of them can be
-// accepted before the rest.
-func (q *Queue) InOrder() ([]event.Event, error) {
-	void, err := q.Voids()
-	if err != nil {
-		return nil, err
-	}
-	onItsWay := q.acceptedAndComing()
-	events := slices.DeleteFunc(q.WithoutEntering(q.Events()), func(e event.Event) bool { return onItsWay(e.ID) })
-	for stamp := range q.entries {
-		void[stamp.At] = stamp.ID
-	}
-	sortAsStamped(events, firstVoids(void))
-	return events, nil
-}
-
 func firstVoids(void map[event.Position]event.ID) map[event.ID]event.Position {
 	was := map[event.ID]event.Position{}
 	for at, id := range void {
@@ -60,12 +44,15 @@ func firstVoids(void map[event.Position]event.ID) map[event.ID]event.Position {
 	return was
 }
 
-// sortAsStamped puts those that no server stamped last, by their clocks. History puts one author's in order whatever its clock did.
 func sortAsStamped(events []event.Event, was map[event.ID]event.Position) {
+	slices.SortStableFunc(events, func(a, b event.Event) int { return compareAsStamped(was[a.ID], was[b.ID], a.Time, b.Time) })
+}
+
+// compareAsStamped is given two events' void positions and times. It puts those that no server stamped last, by their clocks.
+// History puts one author's in order whatever its clock did.
+func compareAsStamped(a, b event.Position, timeOfA, timeOfB int64) int {
 	last := event.Position{Term: 1<<64 - 1}
-	slices.SortStableFunc(events, func(a, b event.Event) int {
-		return cmp.Or(cmp.Or(was[a.ID], last).Compare(cmp.Or(was[b.ID], last)), cmp.Compare(a.Time, b.Time))
-	})
+	return cmp.Or(cmp.Or(a, last).Compare(cmp.Or(b, last)), cmp.Compare(timeOfA, timeOfB))
 }
 
 // Accept has some held events stamped, each after those that it may have seen, and with a note of its void positions.
