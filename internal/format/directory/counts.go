@@ -108,25 +108,44 @@ func OpenCounts(p Part) (Counts, error) {
 	return counts, nil
 }
 
+// mostTallied is the most bytes of counts that a server holds: ten times those of a long mission.
+const mostTallied = 48 << 20
+
 // A Tally is the counts of all that a checkpoint covers, in parts that do not overlap. It never changes.
 type Tally struct {
-	parts []Part
-	tail  event.Span // of the part that ends within the page that is being filled, if one does
+	parts   []Part
+	dropped []event.Span // the largest parts, if there was no room for all
+	tail    event.Span   // of the part that ends within the page that is being filled, if one does
+}
+
+// A Counter is the history that a tally is made from.
+type Counter interface {
+	CountsIn(event.Span) (map[event.Entity]int, error)
+	// Crowded reports whether the volume with a position names too many charts to be counted at once.
+	Crowded(event.Position) bool
 }
 
 // Next is the tally of some positions. It makes only the parts that this one lacks. They are cut as volumes are, but
-// the volume that is being filled goes page by page, so that a phone is sent only what is new.
-func (t Tally) Next(covers event.Spans, signer Signer, count func(event.Span) (Counts, error)) (next Tally, _ error) {
+// the volume that is being filled goes page by page, so that a phone is sent only what is new. So does a crowded one.
+func (t Tally) Next(covers event.Spans, signer Signer, from Counter) (next Tally, _ error) {
 	made := map[event.Span]Part{}
 	for _, p := range t.parts {
 		made[p.Name.Span[0]] = p
 	}
-	for _, span := range countedSpans(covers, signer.Term) {
+	bytes := 0
+	for _, span := range countedSpans(covers, signer.Term, from) {
+		if span.Term == signer.Term && span.To < span.Last().Page().To {
+			next.tail = span
+		}
+		if slices.Contains(t.dropped, span) {
+			next.dropped = append(next.dropped, span)
+			continue
+		}
 		part, ok := made[span]
 		if !ok {
 			data, err := signer.remembered(OfCounts, span, func() ([]byte, error) {
-				counts, err := count(span)
-				return counts.pack(), err
+				counts, err := from.CountsIn(span)
+				return Counts(counts).pack(), err
 			})
 			if err != nil {
 				return Tally{}, err
@@ -134,19 +153,27 @@ func (t Tally) Next(covers event.Spans, signer Signer, count func(event.Span) (C
 			part = signer.sign(OfCounts, span, data)
 		}
 		next.parts = append(next.parts, part)
-		if span.Term == signer.Term && span.To < span.Last().Page().To {
-			next.tail = span
+		for bytes += len(part.Data); bytes > mostTallied; {
+			bytes -= next.dropLargest()
 		}
 	}
 	return next, nil
 }
 
-func countedSpans(covers event.Spans, open event.Term) (spans []event.Span) {
+// dropLargest gives the bytes that it frees.
+func (t *Tally) dropLargest() int {
+	largest := slices.MaxFunc(t.parts, func(a, b Part) int { return len(a.Data) - len(b.Data) })
+	t.parts = slices.DeleteFunc(t.parts, func(p Part) bool { return p.Name.Span[0] == largest.Name.Span[0] })
+	t.dropped = append(t.dropped, largest.Name.Span[0])
+	return len(largest.Data)
+}
+
+func countedSpans(covers event.Spans, open event.Term, from Counter) (spans []event.Span) {
 	for _, span := range covers {
 		for span.Valid() {
 			end := Bounds(span.First()).To
 			piece := event.Span{Term: span.Term, From: span.From, To: min(span.To, end)}
-			if piece.Term == open && piece.To < end {
+			if piece.Term == open && piece.To < end || from.Crowded(piece.First()) {
 				spans = slices.AppendSeq(spans, event.Spans{piece}.ByPage())
 			} else {
 				spans = append(spans, piece)

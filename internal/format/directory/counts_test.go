@@ -43,18 +43,23 @@ func TestCountsComeBackAndDamagedOnesDoNotPanic(t *testing.T) {
 
 // tallyOf has a hundred wristbands in each part. It notes the spans that it had to count.
 func tallyOf(t *testing.T, last directory.Tally, signer directory.Signer, entries uint32, counted *[]event.Span) directory.Tally {
-	tally, err := last.Next(event.Spans{{Term: signer.Term, From: 1, To: entries}}, signer, func(span event.Span) (directory.Counts, error) {
+	tally, err := last.Next(event.Spans{{Term: signer.Term, From: 1, To: entries}}, signer, counter(func(span event.Span) directory.Counts {
 		*counted = append(*counted, span)
 		dice := rand.New(rand.NewPCG(1, uint64(span.From)))
 		counts := directory.Counts{}
 		for range 100 {
 			counts[event.Entity{Type: "patient", Key: fmt.Sprint(dice.Uint32())}] = 1
 		}
-		return counts, nil
-	})
+		return counts
+	}))
 	storetest.Must(t, err)
 	return tally
 }
+
+type counter func(event.Span) directory.Counts
+
+func (c counter) CountsIn(span event.Span) (map[event.Entity]int, error) { return c(span), nil }
+func (counter) Crowded(event.Position) bool                              { return false }
 
 func TestOnlyWhatIsNewIsCountedAndSent(t *testing.T) {
 	const page = 256

@@ -176,6 +176,9 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 		unread = cmp.Or(unread, err)
 		for _, entity := range entities {
 			if _, met := tags[entity]; !met {
+				if len(tags) >= mostNamed {
+					clear(tags)
+				}
 				tags[entity] = TagOf(from.Care.Kinship(entity))
 			}
 			in = append(in, tags[entity])
@@ -198,7 +201,6 @@ func (p Press) Make(plan Plan, snapshot bool, from Source, signer Signer) (Press
 			return before, err
 		}
 		p.volumes[span] = signer.sign(OfVolume, span, slices.Concat(charts, packFingerprints(span, from.Sealed)))
-		clear(tags) // or it would come to have every entity of the history
 	}
 	if !snapshot || len(plan.volumes) == 0 {
 		return p, nil

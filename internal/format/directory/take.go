@@ -15,7 +15,7 @@ import (
 // take makes the sections of a snapshot of the charts that are in use now, or have lately been written on.
 func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
-	shortlist, err := p.shortlist(from)
+	shortlist, named, err := p.shortlist(from)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 	if err := add(withFewOutlines(partners), false); err != nil {
 		return nil, err
 	}
-	if from.Complete {
+	if from.Complete && named {
 		taken[0].Shortlist = withNeededTallies(shortlist, taken)
 	}
 	return taken, nil
@@ -116,12 +116,16 @@ func withNeededTallies(list *census.Shortlist, sections []*Snapshot) *census.Sho
 	return list
 }
 
-// shortlist adds to the charts in use those of the pages that the snapshot does not cover, and of today's.
-func (p Press) shortlist(from Source) (*census.Shortlist, error) {
-	list := new(from.Shortlist)
+// shortlist adds to the charts in use those of the pages that the snapshot does not cover, and of today's. It reports
+// whether it could name all of the former. If not, the list must not be passed on.
+func (p Press) shortlist(from Source) (list *census.Shortlist, named bool, _ error) {
+	list = new(from.Shortlist)
 	list.InUse = slices.Clone(list.InUse)
 	beyond, errBeyond := chartsAmong(p.plan.extent.Minus(p.plan.Covers()), from)
 	lately, errLately := chartsAmong(from.Lately, from)
+	if lately == nil {
+		list.Since = 0
+	}
 	for i, line := range list.InUse {
 		if beyond[line.Entity] {
 			list.InUse[i].Tally = census.Tally{}
@@ -134,10 +138,13 @@ func (p Press) shortlist(from Source) (*census.Shortlist, error) {
 		delete(lately, entity)
 	}
 	list.Lately = slices.SortedFunc(maps.Keys(lately), census.CompareEntities)
-	return list, errors.Join(errBeyond, errLately)
+	return list, beyond != nil, errors.Join(errBeyond, errLately)
 }
 
-// chartsAmong is the entities of the pages that have any of some positions.
+// mostNamed is more charts than the busiest day has, and than a snapshot has room for.
+const mostNamed = 1 << 17
+
+// chartsAmong is the entities of the pages that have any of some positions, or nil if they are too many to name.
 func chartsAmong(set event.Spans, from Source) (map[event.Entity]bool, error) {
 	charts := map[event.Entity]bool{}
 	for _, page := range set.Pages() {
@@ -146,7 +153,9 @@ func chartsAmong(set event.Spans, from Source) (map[event.Entity]bool, error) {
 			return nil, err
 		}
 		for _, entity := range entities {
-			charts[entity] = true
+			if charts[entity] = true; len(charts) > mostNamed {
+				return nil, nil
+			}
 		}
 	}
 	delete(charts, event.WrapperChart)

@@ -3,7 +3,6 @@ package directory
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -47,18 +46,23 @@ type volume struct {
 
 // packVolume gives the start of the data of the volume of a span, which is its charts.
 func packVolume(span event.Span, chartsIn func(page event.Span) []Tag) []byte {
-	pages := map[Tag]uint16{}
+	var listed []uint64 // a tag, and then a bit for a page
 	for i, page := range (event.Spans{span}).Pages() {
 		for _, tag := range chartsIn(page) {
-			pages[tag] |= 1 << i
+			listed = append(listed, uint64(tag)<<VolumePages|1<<i)
 		}
 	}
+	slices.Sort(listed)
 	// The masks are kept apart from the tags, which are random, so that they deflate.
 	var steps, masks []byte
-	var last Tag
-	for _, tag := range slices.Sorted(maps.Keys(pages)) {
-		steps = binary.AppendUvarint(steps, uint64(tag-last))
-		masks = binary.BigEndian.AppendUint16(masks, pages[tag])
+	var last uint64
+	for len(listed) > 0 {
+		tag, pages := listed[0]>>VolumePages, uint16(0)
+		for ; len(listed) > 0 && listed[0]>>VolumePages == tag; listed = listed[1:] {
+			pages |= uint16(listed[0])
+		}
+		steps = binary.AppendUvarint(steps, tag-last)
+		masks = binary.BigEndian.AppendUint16(masks, pages)
 		last = tag
 	}
 	return pack.Encode(packedVolume{Steps: steps, Masks: pack.Deflate(masks)})

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"iter"
+	"math"
 	"slices"
 
 	"lifeboat/internal/model/event"
@@ -55,7 +56,7 @@ func (v *View) Entities() iter.Seq2[event.Entity, error] {
 // It seldom reads a file unless there are others.
 func (v *View) Kin(entity event.Entity) (kin []event.Entity, _ error) {
 	own := v.files.tagOf(entity)
-	for _, h := range v.files.postings.find(v.decodedPages, own.Kin) {
+	for _, h := range v.files.postings.find(v.decodedPages, tag{Kin: own.Kin}, tag{Kin: own.Kin, Name: math.MaxUint32}) {
 		if len(kin) > 0 && hashOf(kin[len(kin)-1]) == h.name {
 			continue
 		}

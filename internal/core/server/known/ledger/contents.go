@@ -42,7 +42,9 @@ func (l *Ledger) fitContents() {
 			break
 		}
 		for _, f := range s.files() {
-			bytes += int(f.contents.Length)
+			if int(f.contents.Length) <= s.page.Len()*2*chartInContents { // a page with more charts than entries is not of patients' stays
+				bytes += int(f.contents.Length)
+			}
 		}
 	}
 	l.files.contents.growTo(min(bytes+bytes/4, mostTimesUsual*mostContents)) // a cache that is a little too small keeps nothing of use

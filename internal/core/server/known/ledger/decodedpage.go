@@ -30,7 +30,7 @@ type decodedPage struct {
 	refused    bool // the file cache would not take it
 	// For each entry that this server stamped, the hash of its entity or severalCharts. It is quicker to search than the entries.
 	stampedOn    []uint32
-	stampedBytes int // of those entries' bodies and names
+	stampedBytes int // the load of those entries
 }
 
 // A base is a file with every known entry of a page, grouped by entity, and the bodies that were held at the time.

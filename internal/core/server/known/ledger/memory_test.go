@@ -159,3 +159,25 @@ func TestHeavyPagesAreWorkedOnTwoAtATimeAndThenLeaveMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(f)
 }
+
+// An earlier release let a page name any number of charts.
+func TestAPageOfManyChartsIsWorkedOnAlone(t *testing.T) {
+	const writes = 6000
+	f := newFixture(t, 0)
+	term := event.NewTerm(1, 0).WithPageSize(8192)
+	f.OpenTerm(term)
+	for n := range writes {
+		e := event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: uint32(n + 1)}, Kind: "moved", Body: []byte(`{}`)}
+		for i := range event.MaxEntities {
+			e.Entities = append(e.Entities, patient(n*event.MaxEntities+i))
+		}
+		f.Stamp(e, 0, false)
+	}
+	first := event.Position{Term: term, Seq: 1}
+	f.OpenTerm(event.NewTerm(2, 0))
+	f.Spill(0)
+	f.work()
+	if bytes := f.PageBytes(first.Page()); bytes < ledger.MaxBytesInJobs || !f.View().Crowded(first) {
+		t.Errorf("it weighs %d MiB; crowded: %t", bytes>>20, f.View().Crowded(first))
+	}
+}

@@ -106,11 +106,25 @@ type posting struct{ name, pages uint32 }
 
 // of makes the volume if need be. The caller holds the lock.
 func (p *postings) of(start event.Position) *volumePostings {
-	i, found := slices.BinarySearchFunc(p.volumes, start, func(v volumePostings, start event.Position) int { return v.start.Compare(start) })
+	i, found := p.search(start)
 	if !found {
 		p.volumes = slices.Insert(p.volumes, i, volumePostings{start: start})
 	}
 	return &p.volumes[i]
+}
+
+func (p *postings) search(start event.Position) (int, bool) {
+	return slices.BinarySearchFunc(p.volumes, start, func(v volumePostings, start event.Position) int { return v.start.Compare(start) })
+}
+
+// count is how many entities a volume's filed pages name.
+func (p *postings) count(start event.Position) int {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if i, found := p.search(start); found {
+		return len(p.volumes[i].filed.Tags)
+	}
+	return 0
 }
 
 // add takes the list of some pages of a volume. It replaces what addStamped was told of those.
@@ -150,19 +164,21 @@ type hit struct {
 	page *decodedPage
 }
 
-// find gives those of some decoded pages, which are in order, that name an entity whose kinship has a hash. The hits are in
-// order of name, and then of page.
-func (p *postings) find(among []*decodedPage, kin uint32) (hits []hit) {
+// find gives those of some decoded pages, which are in order, that name an entity whose tag lies between two of one kinship.
+// The hits are in order of name, and then of page.
+func (p *postings) find(among []*decodedPage, from, to tag) (hits []hit) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for i := range p.volumes {
 		v := &p.volumes[i]
 		tags := v.filed.Tags
-		for n, _ := slices.BinarySearch(tags, tag{Kin: kin}.number()); n < len(tags) && uint32(tags[n]>>32) == kin; n++ {
+		for n, _ := slices.BinarySearch(tags, from.number()); n < len(tags) && tags[n] <= to.number(); n++ {
 			hits = v.appendHits(hits, among, posting{name: uint32(tags[n]), pages: v.filed.Pages[n]})
 		}
-		for _, one := range v.stamped[kin] {
-			hits = v.appendHits(hits, among, one)
+		for _, one := range v.stamped[from.Kin] {
+			if from.Name <= one.name && one.name <= to.Name {
+				hits = v.appendHits(hits, among, one)
+			}
 		}
 	}
 	slices.SortFunc(hits, func(a, b hit) int {
@@ -185,10 +201,8 @@ func (v *volumePostings) appendHits(hits []hit, among []*decodedPage, one postin
 // pagesOf is those of some decoded pages, which are in order, that may have entries of an entity.
 func (f *files) pagesOf(among []*decodedPage, entity event.Entity) (decodedPages []*decodedPage) {
 	t := f.tagOf(entity)
-	for _, h := range f.postings.find(among, t.Kin) {
-		if h.name == t.Name {
-			decodedPages = append(decodedPages, h.page)
-		}
+	for _, h := range f.postings.find(among, t, t) {
+		decodedPages = append(decodedPages, h.page)
 	}
 	return decodedPages
 }

@@ -10,6 +10,30 @@ import (
 // largeBody is the size from which a body in memory is worth counting.
 const largeBody = 4 << 10
 
+// Work on a page costs far more for a name than its bytes, since the layout, the coder and the counts each keep a table of them.
+const (
+	// namingWeight is for each chart that an entry names after its first.
+	namingWeight = 128
+	// chartWeight is for each different chart.
+	chartWeight = 384
+	// A file's table of contents has about so many bytes for each.
+	chartInContents = 40
+	// mostChartsWeight bounds the different charts of one term, and so of each of its pages and volumes: some 80,000.
+	mostChartsWeight = 32 << 20
+)
+
+// loadOf is the memory that an event takes in its page, beyond what every entry does.
+func loadOf(e *event.Event) int { return weightOf(e) + namingWeight*(len(e.Entities)-1) }
+
+// Crowded reports whether the open term names as many charts as can be worked on at once.
+func (l *Ledger) Crowded() bool { return l.open != nil && l.open.charts > mostChartsWeight }
+
+// Crowded reports whether the pages around a position name far more than that, as those of an earlier release may.
+func (v *View) Crowded(at event.Position) bool {
+	start, _ := volumeOf(at.Page())
+	return v.files.postings.count(start)*chartWeight > 2*mostChartsWeight
+}
+
 // PageBytes is the larger of a page's size as runs, and the size of as much of it as has been decoded.
 func (l *Ledger) PageBytes(page event.Span) int64 {
 	bytes := runstore.Bytes(l.runStore.InPage(page))
@@ -24,7 +48,8 @@ func (s *decodedPage) bytes() int {
 	if s.base == nil {
 		return s.stampedBytes
 	}
-	return s.base.inflatedBytes() + s.supplement.inflatedBytes()
+	charts := int(s.base.contents.Length) / chartInContents
+	return s.base.inflatedBytes() + s.supplement.inflatedBytes() + charts*chartWeight
 }
 
 // ChartWeigher returns a function, safe on any goroutine, that says about how much memory a fold of an entity's whole chart

@@ -15,7 +15,8 @@ const severalCharts uint32 = math.MaxUint32
 type openTerm struct {
 	last    event.Position
 	counts  map[event.Entity]*openChart
-	bytes   int       // of bodies and names in the page that is being filled
+	charts  int       // the weight of those; see chartWeight
+	bytes   int       // the weight of the page that is being filled; see loadOf
 	hash    hash.Hash // of that page
 	scratch []byte
 }
@@ -35,7 +36,7 @@ func (l *Ledger) OpenTerm(term event.Term) {
 	}
 }
 
-// Filling is the page that the next stamp goes in, and the bytes of bodies and names that it has so far.
+// Filling is the page that the next stamp goes in, and about how much memory its entries take so far.
 func (l *Ledger) Filling() (page event.Span, bytes int) {
 	if l.open == nil {
 		return page, 0
@@ -92,8 +93,8 @@ func (l *Ledger) stamp(e event.Event, seconds int64, essential bool, madeSince i
 	s.known = event.Spans{{Term: page.Term, From: page.From, To: t.last.Seq}}
 	s.essential = s.known
 	l.noteBody(s, &entry)
-	t.bytes += weightOf(&entry.Event)
-	l.unfiled += weightOf(&entry.Event)
+	t.bytes += loadOf(&entry.Event)
+	l.unfiled += loadOf(&entry.Event)
 	s.stampedBytes = t.bytes
 	if t.last.Seq == page.To {
 		t.bytes = 0
@@ -114,6 +115,7 @@ func (l *Ledger) countOn(entity event.Entity, page event.Span) *openChart {
 	if chart == nil {
 		chart = &openChart{tag: l.files.tagOf(entity)}
 		l.open.counts[entity] = chart
+		l.open.charts += chartWeight + len(entity.Type) + len(entity.Key)
 	}
 	if chart.count++; chart.lastPage != page.From {
 		chart.lastPage = page.From

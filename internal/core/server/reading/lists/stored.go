@@ -97,9 +97,12 @@ func (t *storedTaker) changesIn(view *ledger.View, facts string, ward func(event
 
 // newestCharts is those of the last pages, about a day's at a busy site. A page that cannot be read is passed over.
 func newestCharts(view *ledger.View) (charts []event.Entity) {
-	const newestPages = 32
+	const newestPages, mostCharts = 32, 1 << 19
 	pages := view.Known().Pages()
-	for _, page := range pages[max(0, len(pages)-newestPages):] {
+	for _, page := range slices.Backward(pages[max(0, len(pages)-newestPages):]) {
+		if len(charts) > mostCharts {
+			break
+		}
 		entities, _ := view.ChartsIn(page)
 		charts = append(charts, entities...)
 	}

@@ -77,7 +77,7 @@ func (d *Draft) Sign() Signing {
 		c.ByDigest = &byDigest
 	}
 	signer := directory.Signer{Term: c.Name.Term, Secret: d.identity.Secret, Key: &d.key, Remember: d.view.Remember}
-	tally, err := d.tally.Next(c.Covers, signer, func(span event.Span) (directory.Counts, error) { return d.view.CountsIn(span) })
+	tally, err := d.tally.Next(c.Covers, signer, d.view)
 	if err != nil {
 		return Signing{}
 	}

@@ -75,7 +75,7 @@ func (q *Sequencer) WouldGoBack(seconds int64) bool {
 // pageFull reports whether the open term can take no more.
 func (q *Sequencer) pageFull() bool {
 	page, bytes := q.history.Ledger.Filling()
-	return bytes > history.MaxPageBytes || page.To == event.MaxSeq
+	return bytes > history.MaxPageBytes || q.history.Ledger.Crowded() || page.To == event.MaxSeq
 }
 
 // Place stamps an event, unless it has a position already. If the body is missing there, it reports that this copy can
