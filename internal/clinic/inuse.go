@@ -126,10 +126,14 @@ func (j *judge) Use(entity event.Entity, history census.History) (_ census.Use, 
 
 func (s Site) useOfPatient(key string) (use census.Use, err error) {
 	f, err := s.family(key)
-	if err != nil || !slices.ContainsFunc(f.people(), s.inCare) {
+	if err != nil {
 		return use, err
 	}
-	use.Charts = f.Chains
+	if use.Family = ifCrowd(f.Chains); !slices.ContainsFunc(f.people(), s.inCare) {
+		return use, nil
+	}
+	use.Charts = slices.Clip(f.Chains)
+	donations := map[string]bool{}
 	for _, p := range f.people() {
 		sum, in := s.outline(p)
 		if sum.InCare() {
@@ -141,16 +145,27 @@ func (s Site) useOfPatient(key string) (use census.Use, err error) {
 			return use, err
 		}
 		for _, unit := range alerting {
-			use.Charts = slices.Concat(use.Charts, s.Kin(unit))
+			if donation := blood.DonationOf(unit.Key); !donations[donation] {
+				donations[donation] = true
+				use.Charts = append(use.Charts, s.Kin(unit)...)
+			}
 		}
 	}
 	return use, nil
+}
+
+func ifCrowd(chains []event.Entity) []event.Entity {
+	if len(chains) <= census.Crowd {
+		return nil
+	}
+	return chains
 }
 
 func (s Site) useOfUnit(key string) (use census.Use, err error) {
 	units, err := s.Blood().Donation(key)
 	use.Dormant = true
 	for _, u := range units {
+		use.Family = ifCrowd(u.Chains)
 		use.Dormant = use.Dormant && !u.InStock() && len(u.MaybeUsed) == 0
 		if u.InStock() || anyOpen(u.Alerts) {
 			use.Charts = u.Chains

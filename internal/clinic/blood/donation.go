@@ -17,6 +17,7 @@ type bag struct {
 	chains   record.Chains
 	own      record.History // the records of its own label that say where it is
 	received bool
+	isWhole  bool // its label is
 	// group and product are those of the last receipts under its own label.
 	group, product string
 
@@ -64,7 +65,7 @@ func labelsIn(read record.Chains) (labels []*bag) {
 	for _, entity := range read.Entities() {
 		l := labelOf(entity.Key)
 		if byCode[l.code] == nil {
-			byCode[l.code] = &bag{label: l, key: entity.Key, chains: record.Chains{}}
+			byCode[l.code] = &bag{label: l, key: entity.Key, isWhole: l.whole(), chains: record.Chains{}}
 			labels = append(labels, byCode[l.code])
 		}
 		byCode[l.code].chains[entity] = read[entity]
@@ -96,7 +97,7 @@ func (b *bag) readOwn() {
 
 // likelihood ranks a label that was received over one that was only used, and then a whole one over any other.
 func (b *bag) likelihood() (rank int) {
-	for _, holds := range []bool{b.received, len(b.own) > 0, b.whole()} {
+	for _, holds := range []bool{b.received, len(b.own) > 0, b.isWhole} {
 		rank *= 2
 		if holds {
 			rank++
@@ -132,11 +133,11 @@ func (b *bag) couldBe(other *bag) bool {
 		return false
 	case b.received:
 		unstated := b.product == "" || other.product == ""
-		return !b.whole() && (b.product == other.product || unstated && b.near(other.label))
+		return !b.isWhole && (b.product == other.product || unstated && b.near(other.label))
 	case other.received:
 		return true
 	}
-	return !b.whole() || b.near(other.label)
+	return !b.isWhole || b.near(other.label)
 }
 
 // holding gives the bag that a key is taken for.

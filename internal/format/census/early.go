@@ -81,6 +81,7 @@ func (t *Taker) limit(list *List, round Round) {
 			gathering[entity] = gathering[entity] || v.Gathering
 		}
 	}
+	spreadOverCrowds(t, gathering, func(entity event.Entity, is bool) { gathering[entity] = gathering[entity] || is })
 	list.Limits = &Limits{Judged: round.Limits.Judged}
 	for i := range list.Lines {
 		line := &list.Lines[i]

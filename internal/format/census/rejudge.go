@@ -7,7 +7,10 @@ import (
 	"lifeboat/internal/model/event"
 )
 
-// A hearing is the judging that one round does. It judges no entity twice.
+// mostRemembered is more charts than a large site has in a mission.
+const mostRemembered = 1 << 20
+
+// A hearing is the judging that one round does. It judges no entity twice, unless it meets too many to remember.
 type hearing struct {
 	*Taker
 	history History
@@ -28,15 +31,28 @@ func (t *Taker) newHearing(history History) *hearing {
 
 // stir decides again on an entity whose chart has changed, and on those whose use rested on it.
 func (h *hearing) stir(entity event.Entity) error {
-	hash := hashOf(entity)
+	if len(h.stirred) >= mostRemembered {
+		clear(h.stirred)
+	}
+	err := h.noteChanged(entity, entity)
+	if err == nil && h.care.HasSpellings(entity) {
+		err = h.noteChanged(h.crowdKey(entity))
+	}
+	return err
+}
+
+// noteChanged decides on some entities, and on those whose use rested on a chart or a crowd. It does so once for each of those.
+func (h *hearing) noteChanged(chart event.Entity, first ...event.Entity) error {
+	hash := hashOf(chart)
 	if h.stirred[hash] {
 		return nil
 	}
 	dependents, err := h.dependentsOf(hash)
-	if err != nil {
+	due := slices.Concat(first, h.readers[chart], dependents)
+	if err != nil || len(due) == 0 {
 		return err
 	}
-	err = h.judgeAll(slices.Concat([]event.Entity{entity}, h.readers[entity], dependents))
+	err = h.judgeAll(due)
 	h.stirred[hash] = true
 	return err
 }
@@ -54,6 +70,7 @@ func (h *hearing) judgeAll(due []event.Entity) error {
 		if err != nil {
 			return err
 		}
+		due = append(due, h.shareVerdict(entity, v)...)
 		if err := h.record(entity, v); err != nil {
 			return err
 		}
@@ -68,11 +85,16 @@ func (h *hearing) judgeAll(due []event.Entity) error {
 
 func (t *Taker) record(entity event.Entity, v verdict) error {
 	if len(v.Charts) > 0 {
-		t.uses[entity] = v
+		t.uses[entity] = t.condensed(entity, v)
 		return nil
 	}
 	delete(t.uses, entity)
-	return t.noteDependent(entity, v.read)
+	family := map[event.Entity]bool{} // a change to one of those has it judged in any case
+	for _, member := range v.Family {
+		family[member] = true
+	}
+	v.read = slices.DeleteFunc(slices.Clone(v.read), func(chart event.Entity) bool { return family[chart] })
+	return t.noteDependent(entity, t.condensed(entity, v).read)
 }
 
 // InUse is the entities that the last round found to be in use, and any that the next is to consider. With the dependents,

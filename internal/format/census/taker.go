@@ -73,6 +73,8 @@ type Use struct {
 	Dormant bool
 	// Gathering says that the charts may still lack something that care needs.
 	Gathering bool
+	// Family is all the entities that have this very use, if they are more than a Crowd. They are among any Charts.
+	Family []event.Entity
 }
 
 // A History is the site's at one moment.
@@ -112,10 +114,11 @@ type Taker struct {
 	care       Care
 	judge      Judge
 	dependents Dependents
-	unjudged   []event.Entity           // in use when an earlier Taker left off
-	uses       map[event.Entity]verdict // of the entities in use
-	chains     map[event.Entity]*chain  // of the last list
-	inherited  map[event.Entity]Line    // likewise
+	unjudged   []event.Entity                  // in use when an earlier Taker left off
+	uses       map[event.Entity]verdict        // of the entities in use
+	crowds     map[event.Entity][]event.Entity // that those need, by their keys
+	chains     map[event.Entity]*chain         // of the last list
+	inherited  map[event.Entity]Line           // likewise
 }
 
 // A verdict is the use of an entity, and the charts that were read to decide it.
@@ -134,7 +137,7 @@ type chain struct {
 func NewTaker(care Care, dependents Dependents, inUse []event.Entity) *Taker {
 	return &Taker{
 		care: care, judge: care.NewJudge(), dependents: dependents, unjudged: slices.Clone(inUse),
-		uses: map[event.Entity]verdict{}, chains: map[event.Entity]*chain{},
+		uses: map[event.Entity]verdict{}, crowds: map[event.Entity][]event.Entity{}, chains: map[event.Entity]*chain{},
 	}
 }
 
@@ -220,21 +223,26 @@ func (t *Taker) decide(entity event.Entity, history History) (v verdict, err err
 		return read(other, thin)
 	}
 	v.Use, err = t.judge.Use(entity, history)
+	v.Wards = slices.Compact(slices.Sorted(slices.Values(v.Wards)))
 	return v, err
 }
 
 // wards gives every chart that is needed, with a list that is sorted and not nil.
 func (t *Taker) wards() map[event.Entity][]string {
 	wards := map[event.Entity][]string{}
-	for _, use := range t.uses {
-		for _, entity := range use.Charts {
-			others, met := wards[entity]
-			wards[entity] = []string{}
-			if len(use.Wards) > 0 && (!met || len(others) > 0) {
-				wards[entity] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(others, use.Wards))))
-			}
+	need := func(entity event.Entity, in []string) {
+		others, met := wards[entity]
+		wards[entity] = []string{}
+		if len(in) > 0 && (!met || len(others) > 0) {
+			wards[entity] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(others, in))))
 		}
 	}
+	for _, use := range t.uses {
+		for _, entity := range use.Charts {
+			need(entity, use.Wards)
+		}
+	}
+	spreadOverCrowds(t, wards, need)
 	return wards
 }
 

@@ -149,8 +149,8 @@ func (j earlyJudge) Use(entity event.Entity, history census.History) (census.Use
 	}
 	t.gathering, use.Gathering = append(t.gathering, entity), true
 	if (depth == census.Lacking || !inUse) && !t.partial {
-		use.Charts, use.Wards = append(use.Charts, entity), t.named[entity]
-		if slices.ContainsFunc(own, func(chart event.Entity) bool { return t.written[chart] }) {
+		use.Charts, use.Wards = slices.Concat(use.Charts, use.Family, []event.Entity{entity}), t.named[entity]
+		if len(use.Family) > 0 || slices.ContainsFunc(own, func(chart event.Entity) bool { return t.written[chart] }) {
 			use.Wards = nil // the patient may be in any
 		}
 	}
