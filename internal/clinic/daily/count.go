@@ -84,7 +84,7 @@ type tally struct {
 	diagnoses  map[string]bool // the codes that were ticked on the day, for the patient in hand
 }
 
-// Count makes one day's report.
+// Count makes one day's report. The patients may come in any order.
 func Count(items []Item, day Day, patients iter.Seq[*Patient]) Report {
 	t := tally{items: items, day: day, start: day.Start().UnixMilli(), end: day.End().UnixMilli(), uncounted: map[string]*Row{}}
 	t.diagnoses = map[string]bool{}
@@ -99,7 +99,7 @@ func Count(items []Item, day Day, patients iter.Seq[*Patient]) Report {
 		report.Uncounted = append(report.Uncounted, *t.uncounted[reason])
 	}
 	for _, row := range slices.Concat(report.Rows, report.Uncounted) {
-		slices.SortStableFunc(row.Patients, func(a, b Counted) int { return cmp.Compare(a.At, b.At) })
+		slices.SortStableFunc(row.Patients, func(a, b Counted) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Key, b.Key)) })
 	}
 	return report
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -33,11 +34,16 @@ func (a *api) report(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Content-Disposition", `attachment; filename="daily-report-`+report.Day+`.csv"`)
 		return export.WriteDailyReport(w, report.Site, report.Report, control.DescribeReport(report))
 	}
-	return reply.JSON(w, http.StatusOK, struct {
-		cases.Report
+	w.Header().Set("Content-Type", "application/json")
+	err = report.WriteJSON(w, struct {
 		Partial bool   `json:"partial"`
 		Trust   string `json:"standing_text"`
-	}{report, markOf(report.Standing).Partial, control.DescribeReport(report)})
+	}{markOf(report.Standing).Partial, control.DescribeReport(report)})
+	if err != nil {
+		panic(http.ErrAbortHandler) // breaks the connection, so that part of a report is not taken for all of it
+	}
+	_, _ = io.WriteString(w, "\n")
+	return nil
 }
 
 func (a *api) countDay(r *http.Request, format string) (report cases.Report, err error) {

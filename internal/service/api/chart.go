@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
@@ -198,7 +199,7 @@ func (a *api) foldAbridged(ctx context.Context, c *chart, site clinic.Site) (don
 	switch {
 	case fits && (!allowance.Enough() || omitted > 0 && c.listsRecords()):
 		return false, nil
-	case streamed && fits && (!read.plain(c.Entity) || c.room.total <= int64(need.Weight)*3/2): // which it has room for
+	case streamed && fits && (!read.plain(c.Entity) || c.room.chains.total <= int64(need.Weight)*3/2): // which it has room for
 		return false, nil
 	}
 	c.Records += omitted
@@ -278,10 +279,15 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 		}
 		load := taken[e]
 		var own []event.Entry // what the thinner has kept, before any are lent
+		var whole int64
 		read[e], err = load(func(entries []event.Entry) []event.Entry {
+			whole += abridge.StateWeight(entries[min(len(own), len(entries)):])
 			own = thin(entries)
 			return own
 		})
+		if given := abridge.StateWeight(read[e].Entries); err == nil {
+			err = c.room.admitState(ctx, e, max(whole, given), given, abridged)
+		}
 		heldBack := read[e].HeldBack
 		c.again[e] = func(other event.Thinner) error {
 			_, err := load(func(entries []event.Entry) []event.Entry {

@@ -34,6 +34,11 @@ const (
 	abridgedChartBytes = 36 << 20
 	// Whole charts of more than that take their room from bound.Bulk, so that no other waits behind them.
 	largestChart = 288 << 20
+	// largestFold is the most that such a chart may take with its state. One that would take more is abridged.
+	largestFold = 448 << 20
+	// The states of other charts share largeStateBytes, unless they are small.
+	smallStateBytes = 2 << 20
+	largeStateBytes = 96 << 20
 	// chainPage is the most of a chain that is read at once.
 	chainPage = 28 << 20
 
@@ -49,8 +54,10 @@ type lanes struct {
 	changes                              *bound.Lane // in requests
 	across                               *bound.Lane // in requests too
 	largeCharts, largeWrites             *bound.Lane // in bytes
+	largeStates                          *bound.Lane // in bytes too
 	abridgedWeight                       int         // that the fold of the end of a chart may keep
 	largestChart                         int64       // in bytes, that is read whole
+	largestFold                          int64       // in bytes, of that with its state
 	chainPage                            int64       // in bytes
 }
 
@@ -64,9 +71,11 @@ func newLanes() lanes {
 		charts:      bound.NewLane("charts", chartsAtOnce),
 		writes:      bound.NewLane("writes", writesAtOnce),
 		largeCharts: bound.NewLane("large charts", largeChartBytes),
+		largeStates: bound.NewLane("long charts", largeStateBytes),
 		largeWrites: bound.NewLane("large writes", largeWriteBytes),
 
 		largestChart:   largestChart,
+		largestFold:    largestFold,
 		chainPage:      chainPage,
 		abridgedWeight: abridgedChartBytes * 2 / 3,
 	}

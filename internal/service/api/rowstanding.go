@@ -43,7 +43,7 @@ func (a *api) judgeRows(ctx context.Context, list cases.List) (func(row int) row
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(judgesAtOnce)
 	err := list.Each(func(row *cases.Row) error {
-		if inReview = append(inReview, list.InReview.MayHave(row.Chains...)); alike {
+		if inReview = append(inReview, list.InReview.Unnamed || row.InReview); alike {
 			standings = append(standings, &all)
 			return ctx.Err()
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -31,22 +32,27 @@ func (f *follower) noteChanges(now *moment) (changed []event.Entity, _ error) {
 	}
 	lastChange := map[event.Entity]int{}
 	visits := 0
+	var errWatched error
+	watched := sync.OnceValue(func() (bands map[string]bool) {
+		bands, errWatched = f.watchedBands()
+		return bands
+	})
 	note := func(entity event.Entity) {
-		// A follower that has folded nothing depends on no chart of another type.
-		if record.Folded(entity) || len(f.Facts) > 0 {
+		if record.Folded(entity) || watched()[bandOf(entity)] {
 			visits++
 			lastChange[entity] = visits
 		}
 	}
-	if err := changes.Charts(note); err != nil {
-		return nil, err
-	}
+	err := changes.Charts(note)
 	var lent []event.Entity
 	if now.lender != f.Lender {
 		lent = slices.Concat(f.Lent, now.lent)
 	}
 	for _, entity := range lent {
 		note(entity)
+	}
+	if err := cmp.Or(err, errWatched); err != nil {
+		return nil, err
 	}
 	changed = slices.SortedFunc(maps.Keys(lastChange), func(a, b event.Entity) int { return cmp.Compare(lastChange[a], lastChange[b]) })
 
@@ -68,6 +74,21 @@ func (f *follower) noteChanges(now *moment) (changed []event.Entity, _ error) {
 	f.Mark, f.Lent, f.Lender = changes.Mark, now.lent, now.lender
 	f.dirty = f.dirty || len(changed)+len(answers) > 0
 	return changed, nil
+}
+
+// watchedBands is those that a family reads besides its own. No other chart of a type that is never folded is worth noting,
+// and a history may have millions.
+func (f *follower) watchedBands() (map[string]bool, error) {
+	bands := map[string]bool{}
+	stored := f.stored.Snapshot()
+	defer stored.Close()
+	err := scan(stored, watchPrefix, func(_ string, w *watch) error {
+		for _, band := range w.Bands {
+			bands[band] = true
+		}
+		return nil
+	})
+	return bands, err
 }
 
 func (f *follower) makeOwnDue(queue *[]event.Entity, entities []event.Entity) {

@@ -108,6 +108,8 @@ func (f *follower) replace(made folded, now *moment) (parted []event.Entity, _ e
 			watching.Bands = append(watching.Bands, bandOf(chain))
 		}
 	}
+	slices.Sort(watching.Bands)
+	watching.Bands = slices.Compact(watching.Bands)
 	if len(made.items) > 0 && len(watching.Bands) > 0 {
 		made.items[watchPrefix+head] = pack.Encode(watching)
 	}
@@ -180,7 +182,7 @@ func decode(data []byte, into any) error {
 }
 
 // scan visits the values under a prefix, each with the rest of its key.
-func scan[T any](stored *sorted.Snapshot, prefix string, visit func(string, *T) error) error {
+func scan[T any](stored scanner, prefix string, visit func(string, *T) error) error {
 	return stored.Scan(prefix, func(key string, data []byte) error {
 		var value T
 		if err := decode(data, &value); err != nil {

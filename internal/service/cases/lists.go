@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -34,9 +32,13 @@ const AlertsOfAKind = 10
 type Row struct {
 	_      struct{} `cbor:",toarray"`
 	JSON   []byte
-	Chains []event.Entity // its own, and then those of any blood that a patient was given
-	Wards  []string
-	// Edition is a random number that changes whenever the row's chart may have.
+	Chains []event.Entity // its own, and then those of any blood that a patient was given; they must not be changed
+	// ChainsAt is the key under which those are stored, if they are many.
+	ChainsAt string
+	// InReview says that a record which bears on one of them is known to await review.
+	InReview bool `cbor:"-"`
+	Wards    []string
+	// Edition is a random number that changes whenever the row's chart may have. The rows of a family share it.
 	Edition uint64
 	// FitUntil is a unit's. See blood.Unit.FitUntil.
 	FitUntil int64
@@ -82,7 +84,7 @@ func (x *Index) Blood(ctx context.Context, onlyInStock bool, deadline time.Time,
 
 // BloodInReview is Blood for the units that would be in stock, but for a record that awaits review.
 func (x *Index) BloodInReview(ctx context.Context, deadline time.Time, use func(List) error) error {
-	wanted := func(row *Row, at *moment) bool { return at.inReview.Names(row.Chains...) }
+	wanted := func(row *Row, _ *moment) bool { return row.InReview }
 	return x.readCurrent(ctx, listPatience(deadline, record.UnitType), listOf(stockPrefix, wanted, use))
 }
 
@@ -106,29 +108,19 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 		maps.Copy(stored, rows)
 	}
 	return use(List{Standing: now.Standing(), Standings: now.standings, InReview: now.inReview, Each: func(visit func(*Row) error) error {
-		for _, key := range slices.Sorted(maps.Keys(stored)) {
-			if !strings.HasPrefix(key, bloodPrefix(onlyInStock)) {
-				continue
+		return scanRows(stored, bloodPrefix(onlyInStock), now.inReview, func(row *Row) error {
+			if !wantedBlood(onlyInStock)(row, now) {
+				return nil
 			}
-			var row Row
-			if err := decode(stored[key], &row); err != nil {
-				return err
-			}
-			if !wantedBlood(onlyInStock)(&row, now) {
-				continue
-			}
-			if err := visit(&row); err != nil {
-				return err
-			}
-		}
-		return nil
+			return visit(row)
+		})
 	}})
 }
 
 // wantedBlood leaves out of the stock a unit whose record awaits review, since that may be of its discard or its transfusion.
 func wantedBlood(onlyInStock bool) func(*Row, *moment) bool {
 	return func(row *Row, at *moment) bool {
-		return !onlyInStock || at.Now.UnixMilli() <= row.FitUntil && !at.inReview.Names(row.Chains...)
+		return !onlyInStock || at.Now.UnixMilli() <= row.FitUntil && !row.InReview
 	}
 }
 
@@ -148,7 +140,7 @@ func listOf(prefix string, wanted func(*Row, *moment) bool, use func(List) error
 		list := List{Standing: r.standing(), Standings: r.standings, InReview: r.inReview, Unread: r.unread, OldUnread: r.oldUnread, Early: r.care != nil}
 		list.RowsStale = list.Unread > 0 && prefix != boardPrefix // a patient's row is urgent once it is due
 		list.Each = func(visit func(*Row) error) error {
-			return scan(r.stored, prefix, func(_ string, row *Row) error {
+			return scanRows(r.stored, prefix, r.inReview, func(row *Row) error {
 				if !wanted(row, r.moment) {
 					return nil
 				}
@@ -162,20 +154,24 @@ func listOf(prefix string, wanted func(*Row, *moment) bool, use func(List) error
 func encodeRow[State any](state *State, row Row) ([]byte, error) {
 	english.Fill(state)
 	text, err := json.Marshal(state)
-	row.JSON, row.Edition = text, rand.Uint64()
+	row.JSON = text
 	return pack.Encode(row), err
 }
 
 // addRows adds a family's rows of the board. It is given the units that their fold read.
 func (to items) addRows(inCare []clinic.Summary, chains, bags []event.Entity, omitted func(event.Entity) int) (err error) {
+	absent := map[string]int{}
+	for _, chain := range chains {
+		absent[chain.Key] += omitted(chain)
+	}
+	row := to.newRow(chains, bags)
 	for _, sum := range inCare {
-		for _, chain := range chains {
-			if absent := omitted(chain); slices.Contains(sum.Keys, chain.Key) {
-				sum.Records, sum.Missing = sum.Records+absent, sum.Missing+absent
-			}
+		for _, key := range sum.Keys {
+			sum.Records, sum.Missing = sum.Records+absent[key], sum.Missing+absent[key]
 		}
+		row.Wards = sum.Wards()
 		rank := string(rune('9' - sum.Urgency()))
-		if to[boardPrefix+rank+sum.Key], err = encodeRow(&sum, Row{Chains: slices.Concat(chains, bags), Wards: sum.Wards()}); err != nil {
+		if to[boardPrefix+rank+sum.Key], err = encodeRow(&sum, row); err != nil {
 			return err
 		}
 	}
@@ -193,6 +189,7 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 		chains = unit.Chains
 	}
 	rows.addPeriod(chains, []clinic.Case{ownRecords(units)}, allowance.Omitted(record.UnitType) > 0)
+	common := rows.newRow(chains, nil)
 	for _, unit := range units {
 		if unit.SameAs != "" || len(unit.Timeline) == 0 {
 			continue
@@ -204,7 +201,8 @@ func foldBlood(site clinic.Site, read event.ChartReader, label event.Entity) (_ 
 				return nil, nil, err
 			}
 		}
-		row, err := encodeRow(unit, Row{Chains: chains, FitUntil: unit.FitUntil()})
+		common.FitUntil = unit.FitUntil()
+		row, err := encodeRow(unit, common)
 		if err != nil {
 			return nil, nil, err
 		}

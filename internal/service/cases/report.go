@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/pack"
+	"lifeboat/internal/service/api/bound"
 )
 
 // A Refusal is a question that cannot be answered as it was put.
@@ -64,9 +64,12 @@ func (x *Index) report(
 		if err != nil {
 			return err
 		}
-		patients, err := r.patientsAround(day)
+		if err := r.holdRoomFor(ctx, day); err != nil {
+			return err
+		}
+		counts := daily.Count(table, day, func(yield func(*daily.Patient) bool) { err = r.patientsAround(day, yield) })
 		report = Report{
-			Site: siteName, Report: daily.Count(table, day, slices.Values(patients)),
+			Site: siteName, Report: counts,
 			Made: r.Now.Truncate(time.Second), Ended: !r.Now.Before(day.End()), Standing: r.standing(), Early: r.care != nil,
 		}
 		return err
@@ -89,38 +92,70 @@ const (
 
 func bucketPrefix(bucket int64) string { return fmt.Sprint("digest/", bucket, "/") }
 
-func (to items) addDigest(patient daily.Patient) {
+// prefixesOf gives those that a patient's digest is stored under.
+func prefixesOf(patient *daily.Patient) map[string]bool {
 	prefixes := map[string]bool{}
 	for first, last := range patient.Times() {
 		if last>>bucketBits-first>>bucketBits >= mostBuckets || len(prefixes) > mostBuckets {
-			prefixes = map[string]bool{anyTime: true}
-			break
+			return map[string]bool{anyTime: true}
 		}
 		for bucket := first >> bucketBits; bucket <= last>>bucketBits; bucket++ {
 			prefixes[bucketPrefix(bucket)] = true
 		}
 	}
+	return prefixes
+}
+
+func (to items) addDigest(patient daily.Patient) {
 	digest := pack.Encode(patient.Stored())
-	for prefix := range prefixes {
+	for prefix := range prefixesOf(&patient) {
 		to[prefix+patient.Key] = digest
 	}
 }
 
-// patientsAround gives at least the patients who count on a day, each once and in order of key.
-func (r *reading) patientsAround(day daily.Day) ([]*daily.Patient, error) {
+// prefixesAround gives those under which are all the patients who count on a day.
+func prefixesAround(day daily.Day) []string {
 	prefixes := []string{anyTime}
 	for bucket := day.Start().UnixMilli() >> bucketBits; bucket <= day.End().UnixMilli()>>bucketBits; bucket++ {
 		prefixes = append(prefixes, bucketPrefix(bucket))
 	}
-	byKey := map[string]*daily.Patient{}
-	for _, prefix := range prefixes {
-		err := scan(r.stored, prefix, func(key string, digest *daily.Stored) error {
-			byKey[key] = digest.Patient()
+	return prefixes
+}
+
+// holdRoomFor finds the memory for a large report, until its request has been answered.
+func (r *reading) holdRoomFor(ctx context.Context, day daily.Day) error {
+	// A fact takes some 40 bytes of a digest, and may be listed in four rows, at 80 bytes each.
+	const perDigestByte, lightReport = 8, 4 << 20
+	var bytes int64
+	for _, prefix := range prefixesAround(day) {
+		err := r.stored.Scan(prefix, func(_ string, digest []byte) error {
+			bytes += perDigestByte * int64(len(digest))
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return slices.SortedFunc(maps.Values(byKey), func(a, b *daily.Patient) int { return cmp.Compare(a.Key, b.Key) }), nil
+	if bytes <= lightReport {
+		return nil
+	}
+	return bound.Hold(ctx, bytes)
+}
+
+// patientsAround yields at least the patients who count on a day, each once. It keeps none of them.
+func (r *reading) patientsAround(day daily.Day, yield func(*daily.Patient) bool) error {
+	prefixes, more := prefixesAround(day), true
+	for i, prefix := range prefixes {
+		err := scan(r.stored, prefix, func(_ string, digest *daily.Stored) error {
+			patient := digest.Patient()
+			if met := func(earlier string) bool { return prefixesOf(patient)[earlier] }; !slices.ContainsFunc(prefixes[:i], met) {
+				more = more && yield(patient)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

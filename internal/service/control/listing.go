@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"encoding/json"
-	"slices"
 
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
@@ -39,14 +38,14 @@ type listed struct {
 func (l *listing) read(list cases.List) error {
 	*l = listing{standing: list.Standing, inReview: list.InReview}
 	return list.Each(func(row *cases.Row) error {
-		l.rows = append(l.rows, listed{row: cases.Row{Chains: slices.Clone(row.Chains), Wards: slices.Clone(row.Wards)}})
+		l.rows = append(l.rows, listed{row: cases.Row{Chains: row.Chains, Edition: row.Edition, InReview: row.InReview, Wards: row.Wards}})
 		return json.Unmarshal(row.JSON, &l.rows[len(l.rows)-1])
 	})
 }
 
 // caution says why a row's chart must be checked, if it must.
 func (l *listing) caution(row listed) string {
-	if l.inReview.Names(row.row.Chains...) {
+	if row.row.InReview {
 		return awaitsReview
 	}
 	for _, alert := range row.Alerts {
@@ -64,8 +63,12 @@ func (l *listing) caution(row listed) string {
 func (l *listing) mayAlsoBeInCare(lacks lacking.List) (charts []ChartToCheck) {
 	const mayBeInCare = ", and may be in care"
 	var met []event.Entity
+	families := map[uint64]bool{}
 	for _, row := range l.rows {
-		met = append(met, row.row.Chains...)
+		if !families[row.row.Edition] {
+			families[row.row.Edition] = true
+			met = append(met, row.row.Chains...)
+		}
 	}
 	for _, c := range lacks.Charts {
 		if c.CareUnknown {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -69,7 +70,10 @@ func (h handlers) report(w http.ResponseWriter, r *http.Request) {
 		_ = lines.Encode(reportLine{Error: err.Error()})
 		return
 	}
-	_ = lines.Encode(reportLine{Report: &report})
+	_, _ = io.WriteString(w, `{"Report":`) // a reportLine, which the client refuses if it is cut short
+	if report.WriteJSON(w, struct{}{}) == nil {
+		_, _ = io.WriteString(w, "}\n")
+	}
 }
 
 func (h handlers) makeReport(r *http.Request) (report cases.Report, err error) {

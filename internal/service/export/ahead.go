@@ -51,7 +51,28 @@ func eachStretch(src Source, use func([]*event.Entry) error) error {
 	if err != nil {
 		return err
 	}
-	return inOrder(stretches, use)
+	return inOrder(stretches, func(entries []*event.Entry) (err error) {
+		for err == nil && len(entries) > 0 {
+			n := onFewCharts(entries)
+			err, entries = use(entries[:n]), entries[n:]
+		}
+		return err
+	})
+}
+
+// onFewCharts is how many of the first entries can be dealt with together. All their charts are then in memory at once.
+func onFewCharts(entries []*event.Entry) int {
+	const mostCharts = 8192
+	charts := map[event.Entity]bool{}
+	for n, e := range entries {
+		if len(charts) >= mostCharts {
+			return n
+		}
+		for _, entity := range e.Entities {
+			charts[entity] = true
+		}
+	}
+	return len(entries)
 }
 
 // An encoder appends one entry's text. It is called on several goroutines at once.

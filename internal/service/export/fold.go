@@ -40,7 +40,9 @@ const (
 
 // try runs one fold. If that panics, it has no result, and the doubt is unfolded.
 func (f folder) try(read event.ChartReader, fold func(clinic.Site) error) (doubt, error) {
-	site, read := cases.WithKin(f.site, read, f.kin)
+	var turn heavyTurn
+	defer turn.end()
+	site, read := cases.WithKin(f.site, turn.before(read), f.kin)
 	site, allowance := site.Within(read, f.need)
 	err := contain.Call(func() error { return fold(site) })
 	switch {

@@ -19,9 +19,19 @@ const Stall = 30 * time.Second
 // One that takes nothing for the longest time is cut off in any case, unless that is zero.
 func Readers(longest time.Duration, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := &reader{ResponseWriter: w, longest: longest}
+		caller := &reader{ResponseWriter: w, longest: longest, bulk: Bulk.Claim()}
+		defer caller.bulk.Release()
 		next.ServeHTTP(caller, r.WithContext(context.WithValue(r.Context(), readerKey{}, caller)))
 	})
+}
+
+// Hold has a request hold so much of Bulk in all, until it has been answered. It fails as Claim.Raise does. Work that is
+// for no request holds nothing.
+func Hold(ctx context.Context, bytes int64) error {
+	if caller, ok := ctx.Value(readerKey{}).(*reader); ok {
+		return caller.bulk.Raise(ctx, bytes)
+	}
+	return nil
 }
 
 type readerKey struct{}
@@ -30,6 +40,7 @@ type readerKey struct{}
 type reader struct {
 	http.ResponseWriter
 	longest time.Duration
+	bulk    *Claim // see Hold
 
 	mu    sync.Mutex
 	since time.Time // when the piece in hand was offered; zero if there is none
