@@ -6,6 +6,9 @@ import (
 	"lifeboat/internal/model/event"
 )
 
+// ChainWeight is about the memory that a fold takes for each chain that it reads, however short.
+const ChainWeight = 2 << 10
+
 // StateWeight is about the memory that a fold makes of some entries, on top of their own Weight: the orders, doses and
 // alerts, and their words. For an order that is several times the entry.
 func StateWeight(entries []event.Entry) (weight int64) {

@@ -99,3 +99,28 @@ func TestACrowdIsReadOnceAndKeptOnce(t *testing.T) {
 	}
 	runtime.KeepAlive(s)
 }
+
+func TestAChangeToACrowdHasItsReadersJudgedAgain(t *testing.T) {
+	s := newSite(t)
+	for n := range census.Crowd + 1 {
+		s.Write(1, bagNumbered(n), "blood_receive", `{"group":"A+","product":"red_cells"}`)
+		if n > 0 {
+			s.Write(1, bagNumbered(n), "blood_discard", `{}`)
+		}
+	}
+	s.Write(1, "P-1", "register", `{"blood_group":"A+","admit":true}`)
+	s.Write(1, "P-1 "+bagNumbered(0), "transfusion", `{}`)
+	if lines := s.next().Lines; len(lines) != 1 {
+		t.Fatalf("the list has %d lines", len(lines))
+	}
+	s.Write(1, bagNumbered(1), "note", `{}`)
+	round, judged := s.round(), false
+	round.Appended = s.Entries[s.taken:]
+	round.Read = func(entity event.Entity, thin event.Thinner) ([]event.Entry, error) {
+		judged = judged || entity.Key == "P-1"
+		return s.Thin(entity, thin)
+	}
+	if s.take(s.taker, round); !judged {
+		t.Error("the patient who was given one of the bags was not judged again")
+	}
+}

@@ -286,7 +286,7 @@ func (a *api) chainReader(ctx context.Context, c *chart, read reading, abridged 
 			return own
 		})
 		if given := abridge.StateWeight(read[e].Entries); err == nil {
-			err = c.room.admitState(ctx, e, max(whole, given), given, abridged)
+			err = c.room.admitState(ctx, e, abridge.ChainWeight+max(whole, given), abridge.ChainWeight+given, abridged)
 		}
 		heldBack := read[e].HeldBack
 		c.again[e] = func(other event.Thinner) error {

@@ -101,7 +101,9 @@ func (x *Index) Donation(ctx context.Context, number string, onlyInStock bool, u
 	stored := items{}
 	for _, label := range labels {
 		unit := event.Entity{Type: record.UnitType, Key: label}
-		rows, _, err := foldChart(now.sourcesFor(unit), unit)
+		from := now.sourcesFor(unit)
+		from.read = holding(ctx, from.read, now.Kin)
+		rows, _, err := foldChart(from, unit)
 		if err != nil {
 			return err
 		}

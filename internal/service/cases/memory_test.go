@@ -37,14 +37,16 @@ func (s *stockedSite) index() *Index {
 	return NewIndex(s.stillServer, func() store.FileCache { return memstore.NewFileCache() }, slog.New(slog.DiscardHandler))
 }
 
+// bag gives one of a single donation.
+func bag(n int) event.Entity {
+	return event.Entity{Type: record.UnitType, Key: fmt.Sprintf("G000000000000-E%04dV00", n)}
+}
+
 func bandNumbered(n int) event.Entity {
 	return event.Entity{Type: record.PatientType, Key: fmt.Sprintf("P-%05d", n)}
 }
 
 func TestARowIsNoLargerInALargeFamily(t *testing.T) {
-	bag := func(n int) event.Entity {
-		return event.Entity{Type: record.UnitType, Key: fmt.Sprintf("G000000000000-E%04dV00", n)}
-	}
 	for name, c := range map[string]struct {
 		add  func(s *stockedSite, n int)
 		list func(*Index, func(List) error) error
@@ -144,19 +146,42 @@ func TestAReportIsWrittenInPiecesAndReadsAsAWhole(t *testing.T) {
 }
 
 func TestOnlyALargeReportWaitsForMemory(t *testing.T) {
+	onlyTheLargeWaits(t, siteOfPatients(100), siteOfPatients(8000), func(ctx context.Context, x *Index) error {
+		_, err := x.Report(ctx, "", time.Time{})
+		return err
+	})
+}
+
+func TestOnlyALargeDonationWaitsForMemory(t *testing.T) {
+	siteOfBags := func(bags int) *Index {
+		site := &stockedSite{stillServer: serverWith()}
+		for n := range bags {
+			site.add("blood_receive", `{}`, bag(n))
+		}
+		return site.index()
+	}
+	few, many := siteOfBags(4), siteOfBags(2000)
+	onlyTheLargeWaits(t, few, many, func(ctx context.Context, x *Index) error {
+		return x.Donation(ctx, bag(0).Key, false, func(List) error { return nil })
+	})
+	onlyTheLargeWaits(t, few, many, func(ctx context.Context, x *Index) error {
+		_, err := x.Search(ctx, Question{Donation: bag(0).Key}, time.Minute)
+		return err
+	})
+}
+
+func onlyTheLargeWaits(t *testing.T, few, many *Index, read func(context.Context, *Index) error) {
 	synctest.Test(t, func(t *testing.T) {
-		few, many := siteOfPatients(100), siteOfPatients(8000)
 		status := func(x *Index) int {
 			answer := httptest.NewRecorder()
 			bound.Readers(0, reply.Handler(func(_ http.ResponseWriter, r *http.Request) error {
-				_, err := x.Report(r.Context(), "", time.Time{})
-				return err
+				return read(r.Context(), x)
 			})).ServeHTTP(answer, httptest.NewRequestWithContext(context.Background(), http.MethodGet, "/", nil))
 			return answer.Code
 		}
 		for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} { // the first must have given its room back
 			if small, large := status(few), status(many); small != http.StatusOK || large != want {
-				t.Errorf("a small report gets %d, and a large one %d; want %d", small, large, want)
+				t.Errorf("a small read gets %d, and a large one %d; want %d", small, large, want)
 			}
 			if want == http.StatusOK {
 				others := bound.Bulk.Claim()

@@ -1,10 +1,8 @@
 package cases
 
 import (
-	"fmt"
 	"testing"
 
-	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
@@ -12,9 +10,6 @@ import (
 func TestARecipientsRowCostsTheSameInALargeDonation(t *testing.T) {
 	reads := func(bags int) (reads int) {
 		site := &stockedSite{stillServer: serverWith()}
-		bag := func(n int) event.Entity {
-			return event.Entity{Type: record.UnitType, Key: fmt.Sprintf("G000000000000-E%04dV00", n)}
-		}
 		for n := range bags {
 			site.add("blood_receive", `{"group":"O-"}`, bag(n))
 		}

@@ -11,7 +11,6 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/model/pack"
-	"lifeboat/internal/service/api/bound"
 )
 
 // A Refusal is a question that cannot be answered as it was put.
@@ -125,7 +124,7 @@ func prefixesAround(day daily.Day) []string {
 // holdRoomFor finds the memory for a large report, until its request has been answered.
 func (r *reading) holdRoomFor(ctx context.Context, day daily.Day) error {
 	// A fact takes some 40 bytes of a digest, and may be listed in four rows, at 80 bytes each.
-	const perDigestByte, lightReport = 8, 4 << 20
+	const perDigestByte = 8
 	var bytes int64
 	for _, prefix := range prefixesAround(day) {
 		err := r.stored.Scan(prefix, func(_ string, digest []byte) error {
@@ -136,10 +135,7 @@ func (r *reading) holdRoomFor(ctx context.Context, day daily.Day) error {
 			return err
 		}
 	}
-	if bytes <= lightReport {
-		return nil
-	}
-	return bound.Hold(ctx, bytes)
+	return hold(ctx, bytes)
 }
 
 // patientsAround yields at least the patients who count on a day, each once. It keeps none of them.

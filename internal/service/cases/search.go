@@ -186,7 +186,7 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 	answer := newAnswer(view)
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
 	for _, label := range labels {
-		site, _ := base.Within(read, clinic.Need{})
+		site, _ := base.Within(holding(ctx, read, view.Kin), clinic.Need{})
 		bags, err := site.Blood().Bags(label)
 		if err != nil {
 			return answer, err
