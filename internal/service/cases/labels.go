@@ -3,6 +3,7 @@ package cases
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic/blood"
@@ -33,13 +34,22 @@ func (rows items) addCoded(u *blood.Unit) {
 func (x *Index) MatchLabels(ctx context.Context) error {
 	notes := map[string]event.Write{}
 	err := x.all.read(ctx, patience{until: time.Now().Add(time.Second), willDo: true}, func(r *reading) error {
+		coded := map[string][]string{}
+		err := scan(r.stored, codedPrefix, func(rest string, label *string) error {
+			under := codedPrefix + strings.TrimSuffix(rest, *label)
+			coded[under] = append(coded[under], *label)
+			return nil
+		})
+		if err != nil || len(coded) == 0 {
+			return err
+		}
 		return r.stored.Scan(stockPrefix, func(key string, _ []byte) error {
 			bag := event.Entity{Type: record.UnitType, Key: key[len(stockPrefix):]}
-			return scan(r.stored, codedUnder(bag.Key), func(_ string, label *string) error {
-				key, note := blood.LabelNote(bag, *label)
+			for _, label := range coded[codedUnder(bag.Key)] {
+				key, note := blood.LabelNote(bag, label)
 				notes[key] = note
-				return nil
-			})
+			}
+			return nil
 		})
 	})
 	if err != nil || len(notes) == 0 {

@@ -38,16 +38,16 @@ type scanner interface {
 }
 
 // Scan implements scanner.
-func (stored items) Scan(prefix string, visit func(key string, value []byte) error) error {
+func (to items) Scan(prefix string, visit func(key string, value []byte) error) error {
 	var keys []string
-	for key := range stored {
+	for key := range to {
 		if strings.HasPrefix(key, prefix) {
 			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)
 	for _, key := range keys {
-		if err := visit(key, stored[key]); err != nil {
+		if err := visit(key, to[key]); err != nil {
 			return err
 		}
 	}
