@@ -2,10 +2,17 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Listing 880 held photos takes about 1 GiB. The last five lines of a chart of 200,000 versions of an order took 1.2 GiB, and 0.8 in a later run. Two daily reports of 200,000 patients take 1 GiB.
+**How it showed.** Listing 880 held photos took about 1 GiB, and accepting them 1.6. The last five lines of a chart of 200,000 versions of an order took 1.2 GiB, and 0.8 in a later run. Two daily reports of 200,000 patients took 1 GiB.
 
-**Cause.** `Queue.Events` reads every held body for any list or acceptance. `Entry.Weight` is several times less than a fold takes. The report takes no room from `bound.Bulk`.
+**Cause.** `Queue.Events` read every held body for any list or acceptance, on the server's thread. A chart was weighed by its entries, but the state that a fold makes of an order is five times the entry. The report decoded every digest, encoded its answer whole, and took no room.
 
-**Fix.** None yet.
+**Fix.**
 
-**Test.** `TestAcceptingOneHeldRecordReadsFewOthers` shows the first, and is expected to fail.
+- A list takes a `review.Agenda`, which reads nothing, and then reads and sends one record at a time. An acceptance reads only its own records, and a large one goes in parts of 8 MiB, in the order of the list.
+- `abridge.StateWeight` weighs a state by the kinds of its entries. A chart takes room for that once its chains are read, and is folded whole only if both fit in 448 MiB. Exports work out one heavy state at a time.
+- The report counts one digest at a time, holds room in `bound.Bulk` if it is large, and is streamed. The fold of a large donation holds room too.
+
+**Tests.** `TestAcceptingOneHeldRecordReadsFewOthers`, `TestAListForReviewIsReadOffTheServersThread`, `TestALargeAcceptanceGoesInSmallPartsAndInOrder`, `TestAFoldKeepsNoMoreThanItIsSaidToWeigh`, `TestAChartIsReadWholeOnlyIfItsStateFitsToo`, `TestOnlyALargeReportWaitsForMemory`, `TestOnlyALargeDonationWaitsForMemory` and `TestAReportIsWrittenInPiecesAndReadsAsAWhole`.
+
+**Cost.** A chart of over about 130,000 orders or 280,000 doses is now abridged, and says so. Of four reports of 200,000 patients at once, two are told to try again.
+A list reads each held record twice. A large acceptance that fails halfway has accepted its first parts, and says how many. The members of a report's JSON come in another order.

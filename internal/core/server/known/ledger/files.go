@@ -150,10 +150,10 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 		return err
 	}
 	var r rowReader
-	named := c.entities()
-	for place := range named {
-		from, to := c.bounds(uint32(place))
-		for r.start(page.base[from:to], named[place:place+1:place+1]); r.more(); {
+	named := make([]event.Entity, 0, min(len(c.Places), hull.Len())) // those that some entry is on alone
+	for place := range uint32(len(c.Places)) {
+		from, to := c.bounds(place)
+		for r.start(page.base[from:to], nil); r.more(); {
 			flags, seq := r.head()
 			if seq < hull.From || seq > hull.To {
 				return store.ErrDamaged
@@ -161,6 +161,10 @@ func (f *files) load(s *decodedPage, page *loaded) (err error) {
 			if flags&isPointer != 0 {
 				r.uvarint()
 				continue
+			}
+			if flags&hasSeveral == 0 && r.entity == nil {
+				named = append(named, c.entityAt(place))
+				r.entity = slices.Clip(named[len(named)-1:])
 			}
 			e := &page.entries[seq-hull.From]
 			r.entry(e, flags, c)

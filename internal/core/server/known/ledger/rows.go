@@ -239,11 +239,13 @@ func (r *rowReader) newCounts(n int) []uint32 {
 	return counts
 }
 
+// name shares the memory of those that it has lately given.
 func (r *rowReader) name() string {
+	const mostNames = 8192
 	b := r.bytes()
 	name, ok := r.names[string(b)]
 	if !ok {
-		if r.names == nil {
+		if r.names == nil || len(r.names) >= mostNames {
 			r.names = map[string]string{}
 		}
 		name = string(b)

@@ -33,6 +33,7 @@ type Repairer struct {
 
 	forgery    bool // a run has proved forged as it was decoded
 	scrubbedAt time.Duration
+	scrubbing  bool // each scrub holds a page, and may take longer than the time between two
 	scrubs     int
 	rereadAt   time.Duration
 	rereading  bool

@@ -66,3 +66,16 @@ func TestARunThatTheStoreDropsDoesNotWaitForItsTurn(t *testing.T) {
 		t.Error("the first scrub did not find it")
 	}
 }
+
+func TestScrubsDoNotPileUpBehindASlowOne(t *testing.T) {
+	h := historytest.New(t, "ann")
+	r := New(0, h.History, compaction.New(h.History, 1), &Log{})
+	h.Hold(h.Seal(h.Stamp(10), run.Whole))
+	slow := r.Scrub(scrubEvery)
+	if r.Scrub(time.Minute) != nil {
+		t.Error("a second began beside the first")
+	}
+	if r.FinishScrub(slow()); r.Scrub(time.Minute) == nil {
+		t.Error("none follows it")
+	}
+}

@@ -22,10 +22,10 @@ type Scrubbed struct {
 // turn, and another run of each on every round. The caller passes the result to FinishScrub.
 func (r *Repairer) Scrub(now time.Duration) func() Scrubbed {
 	runs := r.history.Runs
-	if now-r.scrubbedAt < scrubEvery || runs.Len() == 0 {
+	if r.scrubbing || now-r.scrubbedAt < scrubEvery || runs.Len() == 0 {
 		return nil
 	}
-	r.scrubbedAt = now
+	r.scrubbedAt, r.scrubbing = now, true
 	r.scrubs++
 	pages := runs.Pages()
 	items := runs.InPage(pages[r.scrubs%len(pages)])
@@ -61,7 +61,7 @@ func (r *Repairer) vanished(now time.Duration) (runstore.Item, bool) {
 
 // FinishScrub discards the run if it was found damaged.
 func (r *Repairer) FinishScrub(result Scrubbed) Needs {
-	if result.err == nil {
+	if r.scrubbing = false; result.err == nil {
 		return Needs{}
 	}
 	return r.Discard(result.item, result.err)
