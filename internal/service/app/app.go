@@ -95,8 +95,9 @@ type App struct {
 	stampedQuery  stampedQuery
 	colleagues    colleagues
 	subscription  subscription
-	typed         []string                // a server's address, from the user
-	lastZone      *time.Location          // see zone
+	typed         []string       // a server's address, from the user
+	lastZone      *time.Location // see zone
+	named         named
 	lackedSaved   bool                    // see noticeLackOfSaved
 	lastPosts     map[event.PhoneID]int64 // when each phone wrote the newest of its posts that have come
 
@@ -319,6 +320,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		Holdings:    func(term event.Term) roster.Holding { return holdings()(term) },
 		WrittenOff:  a.writtenOff(),
 		BlindSpells: a.blindSpells(),
+		Unended:     a.unendedImports(),
 		Cleared:     func(entity event.Entity) event.Spans { return a.files().Cleared(entity) },
 		Sought:      func(entity event.Entity) event.Spans { return a.files().Sought(entity) },
 		BootOrder:   bootOrder,
