@@ -263,7 +263,9 @@ func (l *Ledger) begin() *workspace {
 }
 
 func (l *Ledger) end(w *workspace) {
-	l.running--
+	if l.running--; isCrowd(cap(w.entities)) {
+		return // it is too large to stand idle
+	}
 	w.usedAt = l.now
 	clear(w.members[:cap(w.members)]) // each points into some page that an earlier job read, and would keep all of it in memory
 	l.spare = append(l.spare, w)

@@ -29,16 +29,22 @@ func loadOf(e *event.Event) int { return weightOf(e) + namingWeight*(len(e.Entit
 func (l *Ledger) Crowded() bool { return l.open != nil && l.open.charts > mostChartsWeight }
 
 // Crowded reports whether the pages around a position name far more than that, as those of an earlier release may.
-func (v *View) Crowded(at event.Position) bool {
-	start, _ := volumeOf(at.Page())
-	return v.files.postings.count(start)*chartWeight > 2*mostChartsWeight
+func (v *View) Crowded(at event.Position) bool { return v.files.crowded(at.Page()) }
+
+func (f *files) crowded(page event.Span) bool {
+	start, _ := volumeOf(page)
+	return isCrowd(f.postings.count(start))
 }
+
+func isCrowd(charts int) bool { return charts*chartWeight > 2*mostChartsWeight }
 
 // PageBytes is the larger of a page's size as runs, and the size of as much of it as has been decoded.
 func (l *Ledger) PageBytes(page event.Span) int64 {
 	bytes := runstore.Bytes(l.runStore.InPage(page))
 	if s := l.decodedPages[page]; s != nil {
 		bytes = max(bytes, int64(s.bytes()))
+	} else if l.files.crowded(page) { // its runs do not say how many charts it names
+		bytes = max(bytes, MaxBytesInJobs)
 	}
 	return bytes
 }
