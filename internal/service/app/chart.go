@@ -1,7 +1,6 @@
 package app
 
 import (
-	"maps"
 	"slices"
 
 	"lifeboat/internal/clinic"
@@ -146,15 +145,19 @@ func (a *App) page(entities []event.Entity, timeline *[]*record.Record, alerts [
 	page.Signed = map[event.ID]phrase.Phrase{}
 	doubt := record.Doubt{UncheckedUntil: record.UncheckedUntil(alerts), CutReferral: record.HasCutReferral(alerts), CautionsOnly: q.onPaper}
 	page.Lacks, page.Complete = a.lacks(entities, *timeline, doubt)
-	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	engine := a.host.Status()
 	self := engine.Self.Phone
 	labels := a.labels(engine)
-	maps.Copy(page.States, labels.unsaved)
+	for _, r := range (*timeline)[:page.Earlier] { // a printed chart counts these too
+		if state := labels.of(r.ID); state != "" {
+			page.States[r.ID] = state
+		}
+	}
+	*timeline = a.site().Describe((*timeline)[page.Earlier:])
 	for _, r := range *timeline {
 		page.noteTime(r)
 		page.Signed[r.ID] = r.Signature()
-		state := labels.unsaved[r.ID]
+		state := labels.of(r.ID)
 		switch {
 		case state != "":
 		case r.Position.Seq == 0 && !r.Missing && a.files().IsPost(r.ID, self):

@@ -28,31 +28,32 @@ type Snapshot struct {
 	// Omitted is set only for an export.
 	Omitted history.Omitted
 
-	standing   Standing
-	extent     event.Spans
-	known      event.Spans
-	writtenOff event.Spans
-	formerGaps event.Spans
-	digested   event.Spans
-	awaited    ledger.Awaited
-	skipped    []history.Skipped
-	unsentOff  stretch.Ranges
-	members    map[event.PhoneID]roster.Member
-	former     map[event.PhoneID]string
-	copied     []event.PhoneID // of the former phones
-	facts      int
-	unheard    map[event.Term][]event.Unheard
-	holdings   roster.Holdings
-	absent     []Absentee
-	zone       string
-	classes    string
-	drugs      string
-	scores     string
-	guide      directory.Guide
-	lenders    []*directory.Snapshot
-	signer     trust.Server
-	notes      noteKeys
-	intruded   []event.ID // in the order of event.ID.Compare
+	standing      Standing
+	extent        event.Spans
+	known         event.Spans
+	writtenOff    event.Spans
+	writtenOffSum event.Hash
+	formerGaps    event.Spans
+	digested      event.Spans
+	awaited       ledger.Awaited
+	skipped       []history.Skipped
+	unsentOff     stretch.Ranges
+	members       map[event.PhoneID]roster.Member
+	former        map[event.PhoneID]string
+	copied        []event.PhoneID // of the former phones
+	facts         int
+	unheard       map[event.Term][]event.Unheard
+	holdings      roster.Holdings
+	absent        []Absentee
+	zone          string
+	classes       string
+	drugs         string
+	scores        string
+	guide         directory.Guide
+	lenders       []*directory.Snapshot
+	signer        trust.Server
+	notes         noteKeys
+	intruded      []event.ID // in the order of event.ID.Compare
 
 	afterFormerGaps event.Spans
 	unended         roster.Unended
@@ -77,7 +78,7 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		writtenOff: h.Roster.WrittenOff(),
 		formerGaps: h.FormerGaps(),
 		digested:   h.Ledger.Digested(),
-		members:    map[event.PhoneID]roster.Member{},
+		members:    h.Lines(),
 		former:     h.Roster.FormerWards(),
 		copied:     h.Roster.FormerCopied(),
 		facts:      h.Roster.AuthorFacts(),
@@ -90,13 +91,11 @@ func NewSnapshot(h *history.History, standing Standing, absent []Absentee, intru
 		zone:       h.Roster.Setting(roster.SettingZone),
 		intruded:   intruded,
 	}
+	s.writtenOffSum = h.WrittenOffSum()
 	s.afterFormerGaps, s.unended = h.Roster.AfterFormerGaps(), h.Roster.Unended()
 	s.Sure = standing.State == Rebuilding
 	if standing.State != Rebuilding {
 		s.awaited, s.skipped, s.unsentOff = h.Named(), h.Skipped(), h.Roster.UnsentWrittenOff()
-	}
-	for _, m := range h.Roster.Members() {
-		s.members[m.Line] = m
 	}
 	return s
 }
