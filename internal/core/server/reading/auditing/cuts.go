@@ -78,12 +78,13 @@ func (n endings) take(term event.Term, entries []access.Entry) []access.Entry {
 			return false
 		}
 		n.last[term] = max(n.last[term], e.Time)
-		if e.Action == access.StoodDown {
+		ended, revoked := e.Action == access.StoodDown, e.Action == access.RevokedServer
+		if ended {
 			n.ended[e.Detail] = true
-		} else if e.Action == access.RevokedServer {
+		} else if revoked {
 			n.revoked[e.Detail] = max(n.revoked[e.Detail], e.Time)
 		}
-		return e.Action == access.StoodDown || e.Action == access.RevokedServer
+		return ended || revoked
 	})
 }
 
