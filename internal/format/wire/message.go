@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the protocol's version.
-const Version = 7
+const Version = 8
 
 // Limits on what a peer may send.
 const (
