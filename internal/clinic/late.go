@@ -97,7 +97,7 @@ func missedBy(k record.Knowledge, holdings roster.Holdings, laterTerms record.Hi
 // their openings told that server of the older ones.
 func serverHad(outside, old *record.Record) bool {
 	known := outside.Entry.Seen.Essential
-	return outside.Entry.Fields.WrittenWhile(event.NothingLacked) &&
+	return outside.Entry.NothingLacked() &&
 		(known.Has(old.Position) || len(known) == event.SeenTerms && old.Position.Term < known[0].Term)
 }
 

@@ -6,9 +6,10 @@
 
 **Cause.** A term's opening says what its server held, and a blank server opens with nothing. No record said when the history was back.
 
-**Fix.** In such a term, an outside write has the flag `NothingLacked` if the server held every record that it knew of. A chart then goes by the positions that the write names.
+**Fix.** In such a term, the server puts a note on an outside write if it held every record that it knew of. A chart then goes by the positions that the write names.
 
 **What was weighed.** Going by those positions alone would drop the true alert for an allergy that was in a gap. A record on the roster, or a new term, when the rebuild ends would be a message to every phone at the busiest moment.
+A flag among the author's circumstances came first. The simulator rightly refused it, since an event must stay as it was written.
 
 **Test.** `TestNoRecordIsLateInABlankServersFirstTermOnceItIsBack`.
 

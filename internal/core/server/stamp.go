@@ -169,7 +169,7 @@ func (s *Server) SubmitAs(token event.Hash, key string, w event.Write) (event.ID
 		s.openTerm()
 	}
 	e.Seen = s.writes.sequencer.Reached()
-	s.markIfNothingLacked(&e, w.Circumstances())
+	s.markIfNothingLacked(&e)
 	at := s.place(e)
 	s.Commit()
 	s.relay.NoteOutside(&e, at)

@@ -21,9 +21,6 @@ const (
 	// VersionsJoined is on each correction from a release after 0.7.0, an outside system's too. Its author was shown a record that had been
 	// sent again as one, so it withdraws the earlier versions as well.
 	VersionsJoined
-	// NothingLacked is on an outside system's write. It says that the server held every record that it knew of, and so all that the
-	// write's Seen names. It is left out where the term's opening says as much.
-	NothingLacked
 )
 
 // Circumstances gives the flags that a write has whoever makes it.

@@ -37,6 +37,7 @@ const (
 	TagWrittenAfter    Tag = 135 // a position that was stamped before it was written, though the entry there names it
 	TagLostAfter       Tag = 136 // see Lost
 	TagLostThrough     Tag = 137 // see Lost
+	TagNothingLacked   Tag = 138 // see NoteNothingLacked
 	TagVoidStamp       Tag = 200 // only inside a wrapper or a docket: where a revoked server had stamped it
 )
 

@@ -159,6 +159,13 @@ func (e *Event) LinkUnknown() bool {
 	return LostLink(e.ID, e.After) || e.Fields != "" && e.Fields.Get(TagLinkUnknown) != ""
 }
 
+// NoteNothingLacked is for an outside system's write. It says that the server held every record that it knew of, and so all that
+// the write's Seen names. It is left out where the term's opening says as much.
+func (e *Event) NoteNothingLacked() { e.note(TagNothingLacked, []byte{1}) }
+
+// NothingLacked reports what NoteNothingLacked recorded.
+func (e *Event) NothingLacked() bool { return e.Fields != "" && e.Fields.Get(TagNothingLacked) != "" }
+
 // RestateSeen changes the event's Seen, and keeps its author's in a note. That is needed only where the records that it
 // names cannot be given notes of their own, because they are sealed already.
 func (e *Event) RestateSeen(seen Seen) {
