@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -65,6 +66,9 @@ type outbox struct {
 	writes   writeList
 	queue    []*pending // the local ones that are not sent
 	byID     map[event.ID]*pending
+	boots    map[uint64]bootsWrites
+	changes  changes
+	held     *heldWrites // nil until it is next wanted
 	cache    eventCache
 	forms    *formLog
 	safe     safeWrites
@@ -188,6 +192,8 @@ func newPending(e *event.Event, number uint64, token string) *pending {
 func (o *outbox) track(w *pending) {
 	o.writes.add(w)
 	o.byID[w.id] = w
+	o.countInBoot(w, +1)
+	o.noteChange(w)
 	o.weigh(w, +1)
 	if w.state != event.Refused {
 		o.startCopying(w)
@@ -203,6 +209,8 @@ func (o *outbox) track(w *pending) {
 // untrack undoes track, for a write that the caller has taken out of o.writes and the queue.
 func (o *outbox) untrack(w *pending) {
 	delete(o.byID, w.id)
+	o.countInBoot(w, -1)
+	o.noteChange(w)
 	o.weigh(w, -1)
 	o.stopCopying(w.id)
 }
@@ -229,17 +237,19 @@ func (o *outbox) weigh(w *pending, sign int64) {
 
 // setState changes the state of a write that stays in the outbox.
 func (o *outbox) setState(w *pending, state event.State, at event.Position) {
+	o.noteChange(w)
 	o.weigh(w, -1)
 	w.state = state
 	w.position = at
 	o.weigh(w, +1)
 	w.changed()
+	o.noteChange(w)
 }
 
 // mayBeOvertaken reports whether a write of an earlier boot could yet be stamped again, after this boot's.
 // Then any one of this boot's events must be enough to put the two in order.
 func (o *outbox) mayBeOvertaken() bool {
-	for w := range o.writes.all() {
+	for w := range o.writes.within((*section).hasUnrefused) {
 		if w.state != event.Refused {
 			return w.id.Boot != o.next.Boot
 		}
@@ -321,7 +331,12 @@ func (o *outbox) stamped() event.Spans { return o.writes.positions() }
 
 // Outbox reads the phone's writes that are not yet safe, oldest first. It leaves out any that the disk cannot give, which
 // UnreadableWrites then counts.
-func (p *Phone) Outbox() []Pending { return p.readPending(slices.Collect(p.outbox.writes.all())) }
+func (p *Phone) Outbox() []Pending { return slices.Collect(p.OutboxInTurn()) }
+
+// OutboxInTurn is Outbox, but reads each write only when it is wanted.
+func (p *Phone) OutboxInTurn() iter.Seq[Pending] {
+	return p.readPending(slices.Collect(p.outbox.writes.all()))
+}
 
 // OutboxStates says how far each write of the outbox has got. It reads nothing from the disk.
 func (p *Phone) OutboxStates() map[event.ID]event.State {
@@ -336,14 +351,14 @@ func (p *Phone) OutboxStates() map[event.ID]event.State {
 func (p *Phone) OwnWrite(id event.ID) (event.Event, bool) { return p.outbox.eventOf(id) }
 
 // Refused is the part of the Outbox that a server has set aside.
-func (p *Phone) Refused() []Pending { return p.readPending(p.outbox.writes.refused()) }
+func (p *Phone) Refused() []Pending { return slices.Collect(p.readPending(p.outbox.writes.refused())) }
 
-func (p *Phone) readPending(writes []*pending) []Pending {
-	out := make([]Pending, 0, len(writes))
-	for _, w := range writes {
-		if e, ok := p.readWrite(w); ok {
-			out = append(out, Pending{Event: e, Progress: p.progressOf(w)})
+func (p *Phone) readPending(writes []*pending) iter.Seq[Pending] {
+	return func(yield func(Pending) bool) {
+		for _, w := range writes {
+			if e, ok := p.readWrite(w); ok && !yield(Pending{Event: e, Progress: p.progressOf(w)}) {
+				return
+			}
 		}
 	}
-	return out
 }
