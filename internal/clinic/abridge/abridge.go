@@ -183,6 +183,7 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 	if a.need.Kinds == nil && record.TypeOf(a.entity) == record.PatientType {
 		a.markReadings(entries, wanted)
 		KeepAfterTies(entries, wanted)
+		stays.KeepWitnesses(entries, wanted, true)
 	}
 	keep := make([]bool, len(entries))
 	room := a.room
