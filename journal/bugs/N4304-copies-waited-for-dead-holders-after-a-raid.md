@@ -24,4 +24,6 @@ At 60 writes a second with one hub lost, copies took over 52 s at p99 before. Th
 
 **Cost.** None was found. A jam and a narrow channel gave the same figures with either wait for a dial.
 
-**Left.** A hub that has had no answer at all waits 6.5 s before it changes its crew, since on a jammed channel a change is no cure.
+**A wrong first draft** preferred those members even when they were all of one ward. The other wards' dead phones were then tried one at a time, and spreading waited for that. An existing story caught it.
+
+**Left.** Where only one ward survives, the dead are still found a crew at a time. A hub that has had no answer at all waits 6.5 s before it changes its crew, since on a jammed channel a change is no cure.

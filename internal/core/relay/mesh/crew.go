@@ -118,6 +118,7 @@ func (m *Mesh) crewHolders() []event.PhoneID {
 	if !h.crew.stale {
 		return h.crew.holders
 	}
+	m.doubtUnheard()
 	able := h.able()
 	chosen := m.ofNeededWards(able)
 	for len(able) > 0 && len(chosen) < crewSize {
@@ -164,10 +165,9 @@ func (m *Mesh) addByWard(chosen []event.PhoneID, members []*seat) []event.PhoneI
 
 // able is the members that are answering, the likeliest to take a parcel first, and then by rank. Only an enrolment's newest link counts.
 func (h *hub) able() (able []*seat) {
-	met, lossAt := map[event.PhoneID]bool{}, h.lastLoss()
+	met := map[event.PhoneID]bool{}
 	for _, l := range slices.Backward(h.members) {
 		if !met[l.peer] && !l.seat.late {
-			l.seat.mayBeLost = l.twin == nil && l.spokeAt < lossAt
 			able = append(able, l.seat)
 		}
 		met[l.peer] = true
@@ -176,9 +176,26 @@ func (h *hub) able() (able []*seat) {
 	return able
 }
 
-// lastLoss is when the last holder to fall silent was sent its batch, if several are silent. It is otherwise zero.
+// doubtUnheard marks the members that have not been heard since the last loss. A destroyed phone closes no link, so after a raid
+// most members may be gone, and to find that out a crew at a time would take minutes.
 //
-// A destroyed phone closes no link. After a raid most members may be gone, and to find that out a crew at a time would take minutes.
+// It marks none if the rest are of too few wards for a copied write. The others must then be tried, and as many at a time as can be.
+func (m *Mesh) doubtUnheard() {
+	lossAt := m.hub.lastLoss()
+	var heard []*seat
+	for _, l := range m.hub.members {
+		if l.seat.mayBeLost = l.twin == nil && l.spokeAt < lossAt; !l.seat.mayBeLost && !l.seat.late {
+			heard = append(heard, l.seat)
+		}
+	}
+	if len(m.ofNeededWards(heard)) < min(copiedWards, m.site.wards) {
+		for _, l := range m.hub.members {
+			l.seat.mayBeLost = false
+		}
+	}
+}
+
+// lastLoss is when the last holder to fall silent was sent its batch, if several are silent. It is otherwise zero.
 func (h *hub) lastLoss() (at time.Duration) {
 	silent := 0
 	for _, l := range h.members {
