@@ -130,6 +130,20 @@ func TestCopyingRecoversWhenTheOnlyHubTurnsSlow(t *testing.T) {
 	}
 }
 
+func TestACellsHubThatTurnsSlowStepsDown(t *testing.T) {
+	t.Parallel()
+	c := afterServer(270, 20)
+	c.play(15 * time.Second)
+	i := 1 + slices.IndexFunc(c.phones[1:], func(p *crowdPhone) bool { return len(p.hub.members) > cellSize/2 })
+	if i == 0 {
+		t.Fatal("the site has one hub")
+	}
+	c.phones[i].slow = true
+	c.play(30 * time.Second)
+	seen := c.longestWait(c.unseen, time.Second)
+	knownbug.Expect(t, "N4303", c.phones[i].self.Slow, "it is still a hub, and a record has not been shown for %v", seen)
+}
+
 // Such a site is divided into cells. Here they share one channel, and write twice as fast as any promise allows for.
 func TestAVeryLargeSiteShowsRecordsInTime(t *testing.T) {
 	t.Parallel()
