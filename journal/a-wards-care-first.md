@@ -47,6 +47,17 @@ Seen is at p99, in the model, for writes from 20 to 50 s into the outage. Each r
 
 In the whole stack, before the last two rows, the median went from never to 6.6 s, and p99 to 8.9 s, from 60 s on. The first 10 s' records took a minute. Copies stayed at 0.75 s and 1.7.
 
+**The real drill did not agree.** With all of those it still gave 106 and 108 s at p99, on seed 4302. It has three powered hubs, and the other two are sent every post, which leaves members about 58 kB a second. That is only just their wards' care, so turns came 15 s apart.
+A turn's 12 kB are counted before packing, and are about 45 posts. On the busier wards that many came between two turns, so the oldest never went.
+
+| A late turn may have | Seen, p99 | Its mean, from 30 s on | Copied, p99 |
+| --- | --- | --- | --- |
+| 12 kB | 106 s | Over 45 s for most records | 1.9 s |
+| **64 kB** | 64 s | 25 to 36 s | 2.1 s |
+
+Each is one run. The last lost two writes, both under a second old when their phones were destroyed. **So care there is still half a minute late.** It no longer falls further behind.
+Holding notes back from a standby hub would free about a fifth more for members. It was not built: a hub cannot tell a standby from another cell's hub, whose members would then doubt every dose.
+
 **When to hold back notes.** At 9 Mbit/s the channel is only just too narrow. A form waits for its chart's notes, so holding those back early makes it warn.
 
 | Notes wait once a member has for | Seen: median; p99 | Forms answered in time |
@@ -93,6 +104,8 @@ The cause was [the server's list of hubs](bugs/N4302-slow-phones-were-listed-as-
 | The old list | 9.7; 51 | 30; 55 | No better |
 | The new | 1.0; 4.1 | 9.0; 36 | 0.9; 1.6, and 3.8; 13 |
 
+In the real drill, on seed 4302 and at a load of 70 to 100, copies took 4.7 s at p99 and sightings 48 s. That is one run, made before the 64 kB turn. `jam` was not run again as a drill.
+
 The channel is still full, and its three hubs share it unevenly: one had no wait while another's members had 10 s.
 
 ## Offers before a raid
@@ -103,5 +116,6 @@ That run showed [a real fault after the raid](bugs/N4304-copies-waited-for-dead-
 ## Wrong guesses
 
 - That notes were what crowded out care. They were a sixth. Blood was more, and the rest was a queue that never moved.
+- That simulated time had shown the narrow channel fixed. Its site had a little more room than the drill's, and the two fall on either side of what the wards need.
 - That 500 phones collapsed from their handshakes. With fast hubs, 500 that all dial at once have their copies back in 10 s.
 - That the longest wait could be read from when a member's turn was due. That time was not set while the window was shut, which is how the idle window was found.

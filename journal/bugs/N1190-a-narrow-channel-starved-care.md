@@ -1,6 +1,6 @@
 # N1190 and R19: on a narrow channel, colleagues' care came minutes late
 
-**Found by** the drills `narrow-channel` and `outage-500`. **Fixed as far as the channel allows.** The 2 s is still missed there.
+**Found by** the drills `narrow-channel` and `outage-500`. **Partly fixed.** The drill now gives 64 s at p99, and about 30 s once the outage is under way.
 
 **How it showed.** With 180 busy phones on 5 Mbit/s and no server, a dose reached its whole ward in 109 s at p99. In simulated time, over half of all doses had not reached it when the run ended.
 
@@ -10,7 +10,7 @@
 - The notes of each chart that was opened went ahead of them.
 - A member's period began only once the window had room, so the window often stood open with nobody due.
 
-**Fix.** Late posts go with every turn, and the period runs while a member waits. The hub measures that wait, and holds back first calls and notes, and then other wards' blood and arrivals (`live/priority.go`). [The design and its figures](../a-wards-care-first.md).
+**Fix.** Late posts go with every turn, a late turn has all of its ward's care, and the period runs while a member waits. The hub measures that wait, and holds back first calls and notes, and then other wards' blood and arrivals (`live/priority.go`). [The design and its figures](../a-wards-care-first.md).
 
 **Tests.** `TestOnANarrowChannelCopiesGoFirstAndThenEachWardsCare`, `TestAMembersPeriodRunsWhileItWaitsForTheWindow`, and those of `live/priority_test.go`. Each failed with its part of the fix taken out.
 

@@ -24,6 +24,9 @@ const (
 	// Copies wait behind a batch on the same link. So while air is short, it may have only so many of each. So does the first of a
 	// member's backlog, for which no window has made room.
 	smallBatchBytes = 3 << 10
+	// But a member whose turns come late is sent a minute's worth of a busy ward's care. With less than has come since its last
+	// turn, the oldest would wait for good.
+	lateTurnBytes = 64 << 10
 )
 
 // sendBatches sends each peer what is due. One that has been served goes to the back of the line.
@@ -84,8 +87,8 @@ func (v *View) serve(p *peer) bool {
 func (v *View) backlogRoom(p *peer, itsTurn, withNews bool) int {
 	f := &p.feed
 	switch {
-	case (itsTurn || withNews) && v.delay >= formsFailAfter && !v.jammed() && f.hasBacklogTo(wardCare): // its next turn is a long way off
-		return backlogBytes
+	case (itsTurn || withNews) && v.delay >= formsFailAfter && !v.jammed() && f.hasBacklogTo(wardCare):
+		return lateTurnBytes
 	case itsTurn && (v.hub || f.pulled):
 		return v.batchRoom(backlogBytes)
 	case itsTurn, withNews && v.hub && f.hasBacklogTo(v.lowestSent()):

@@ -68,16 +68,20 @@ func (c *narrowCrowd) work(seconds int) {
 	c.situation.Congested = true
 	for range seconds {
 		for _, kind := range slices.Repeat([]string{"dose", "blood", "note"}, 3) {
-			c.posted, c.written[kind] = c.posted+1, c.written[kind]+1
-			e := &event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: uint32(c.posted)}, Kind: kind, Body: []byte("{}"), Entities: []event.Entity{{Type: "patient", Key: "0"}}}
-			if err := c.deliver(writer, wire.PostsNews{}, post.Sign(trust.Key{}, memberKey, e)); err != nil {
-				c.t.Fatal(err)
-			}
+			c.post(kind, []byte("{}"))
 		}
 		c.run(time.Second, false)
 		for _, m := range c.members {
 			c.peer(m).feed.askedAt = c.time.Running // they renew their subscriptions
 		}
+	}
+}
+
+func (c *narrowCrowd) post(kind string, body []byte) {
+	c.posted, c.written[kind] = c.posted+1, c.written[kind]+1
+	e := &event.Event{ID: event.ID{Phone: 1, Boot: 1, Counter: uint32(c.posted)}, Kind: kind, Body: body, Entities: []event.Entity{{Type: "patient", Key: "0"}}}
+	if err := c.deliver(writer, wire.PostsNews{}, post.Sign(trust.Key{}, memberKey, e)); err != nil {
+		c.t.Fatal(err)
 	}
 }
 
@@ -111,6 +115,21 @@ func TestWhatIsHeldBackForAWardsCareIsNotSaidToHaveCome(t *testing.T) {
 	}
 	if !c.last.Current || !slices.Contains(c.done, notesTopic) {
 		t.Errorf("it is then told that no post waits: %v; and that these topics are done: %v", c.last.Current, c.done)
+	}
+}
+
+func TestAMemberWhoseTurnsAreLateIsSentAllTheCareThatHasWaited(t *testing.T) {
+	c := newNarrowCrowd(t)
+	c.work(5)
+	for n := range 8 { // together they are several times a usual batch
+		c.post("dose", fmt.Appendf(nil, `{"note":"%4000d"}`, n))
+	}
+	written := c.written["dose"]
+	for before := c.last; c.last == before; {
+		c.work(1)
+	}
+	if c.shown["dose"] < written {
+		t.Errorf("after its turn, %v", c)
 	}
 }
 
