@@ -10,7 +10,7 @@ To start, read these:
 
 | For | Read |
 | --- | --- |
-| A rebuild as staff see it | [Sparing the air](sparing-the-air.md), [where the time goes](where-the-time-goes.md), [one relay](one-relay.md), [the early list](the-early-list.md), [volumes first](volumes-first.md), [a burst of lists](a-burst-of-lists.md), [the board](the-board-in-a-rebuild.md), [sealed pages](sealed-pages.md) |
+| A rebuild as staff see it | [Sparing the air](sparing-the-air.md), [at the limits](at-the-limits.md), [where the time goes](where-the-time-goes.md), [one relay](one-relay.md), [the early list](the-early-list.md), [volumes first](volumes-first.md), [a burst of lists](a-burst-of-lists.md), [the board](the-board-in-a-rebuild.md), [sealed pages](sealed-pages.md) |
 | An outage | [Hubs](hubs.md), [senders go by the channel](senders-go-by-the-channel.md), [who has been heard](who-has-been-heard.md) |
 | The air | [Sharing turns](sharing-turns.md), [news with the list](news-with-the-list.md), [stamps for posts](stamps-for-posts.md), [followers, undone](followers-of-the-tail.md), [with no server](the-air-with-no-server.md), [the app's work](work-that-grew-with-the-board.md) |
 | A raid | [Spreading](spreading.md), [the site was lost](the-site-was-lost.md), [acts that cross](acts-that-cross.md) |

@@ -1,14 +1,23 @@
-# N2100: in a rebuild, old text waits behind pictures
+# N2100. In a rebuild, old text waited behind pictures
 
-**Found by** the drill `raid`, at full size on a busy machine. **Still open.** The fix below was not enough: [old text waits 80 to 110 s on an idle machine](../figures-0.9.0.md#what-the-full-size-showed).
+**Found by** the drill `raid`, at full size. The wait is fixed. **Pictures still come back slowly.**
 
-**It showed** as a server that had under half of its 470,000 entries for two minutes in one run, and for over seven in another. Pictures were crossing all that time.
+**It showed** as a server that stood at half to two thirds of its 470,000 entries for one to two minutes, while pictures crossed on a third of the air.
 
-**Cause.** The planner fetches text first, but the ledger decodes newer pages first. Each picture that came put its page back in the queue, ahead of the older text.
-This rests on reading the code, and on the test below.
+**A first cause.** The ledger decodes newer pages first, and each picture that came put its page back in the queue, ahead of older text. A page that has only pictures to take in now goes last. That was not enough.
 
-**Fix.** A page that has only pictures to take in goes last, and does not keep postponed pages from being held.
+**The main cause.** The pictures on a chart that somebody has opened go before the older history, and staff open charts all the time. Each such picture was asked of about 48 phones by itself, 8 kB at a time, with four requests in flight.
 
-**Left.** In those runs pictures came at 0.15 to 0.65 MB a second, where the air carries 1.64. Each is merged into its decoded page, which is written again. That is the likely cause, and was not profiled.
+**Fix.** Opened pictures take turns with the older history, and one request takes a phone's symbols of several. All the text was then back after 30 s, and not 105.
 
-**Test.** `TestOldRecordsDoNotWaitForNewerPictures`, which fails without the fix.
+**Left.** The 930 pictures took 1,156 s, where the air needs 163. Once the records are back, syncs, new shares and the phones' reports take most of it. One run each, with the pictures that were back after about 280 s:
+
+| Build | Pictures |
+| --- | --- |
+| With the fix above | 402 |
+| And no snapshots ([N4356](N4356-missing-pictures-fetch-every-snapshot.md)), which lets syncs begin sooner | 198 |
+| And a weight of 1/32 in place of 1/512, which is kept | 388 |
+
+A larger weight would hold up the syncs that protect new writes, and was not tried. Reports and seals take a fifth to a quarter of the air meanwhile, and nobody has looked at why.
+
+**Tests.** `TestOldRecordsDoNotWaitForNewerPictures` and `TestOpenedPicturesShareRequestsAndTakeTurnsWithOldRecords`.

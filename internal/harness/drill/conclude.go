@@ -85,9 +85,6 @@ func (d *drill) measure(report *Report, day *window) (servers []*stage.Server) {
 			continue
 		}
 		result := d.stage.Result(server)
-		if limit := d.Scenario.Server.MemoryMiB; result.ServerPeakMiB > float64(limit) {
-			d.stage.Note("server %s used %.0f MiB, and the scenario's machine has %d", server.Name, result.ServerPeakMiB, limit)
-		}
 		servers = append(servers, server)
 		report.Rebuilds = append(report.Rebuilds, result)
 	}
@@ -174,7 +171,7 @@ func (d *drill) countLosses(report *Report) {
 	report.PicturesWritten, report.PicturesLostForGood = losses.PicturesWritten, losses.Pictures.Count
 	report.OldestLostS = math.Round(losses.Text.Oldest*10) / 10
 	report.OldestPictureLostS = math.Round(losses.Pictures.Oldest*10) / 10
-	report.findMisses(survival{Losses: losses, enough: d.stage.EnoughSurvived(), periodS: d.Scenario.Sync.PeriodS})
+	report.findMisses(survival{Losses: losses, enough: d.stage.EnoughSurvived(), periodS: d.Scenario.Sync.PeriodS, memoryMiB: d.Scenario.Server.MemoryMiB})
 }
 
 // remark adds what the stage saw for itself.

@@ -56,7 +56,7 @@
 //   - `cpu_slowdown` stops and continues the server's process, which runs for 2 ms at a time. It is lifted in a hop.
 //   - Phones' stores do not wait for the device. A power cut still loses exactly what they had not synced.
 //   - Phones find a `new` address as if by mDNS. Servers reach each other by cable, which a partition cuts too.
-//   - `memory_mib` is not enforced. The report notes a server that passes it.
+//   - `memory_mib` is not enforced. The verdict names a server that passes it.
 //   - On a machine with few cores, the phones and the radio compete with the server, and times are longer for it. The
 //     report has a note if the apps were starved.
 //

@@ -15,7 +15,7 @@ const (
 	spreadPeriods     = 2 // promises 14 and 15, in sync periods
 )
 
-// A Miss is a promised time that was not kept.
+// A Miss is a promised time that was not kept. One with no promise is a server that took more memory than its machine has.
 type Miss struct {
 	Promise int     `json:"promise"`
 	Measure string  `json:"measure"`          // the report's field
@@ -29,7 +29,11 @@ func (m Miss) String() string {
 	if m.Server != "" {
 		of = " of server " + m.Server
 	}
-	return fmt.Sprintf("promise %d (%s%s is %.0f, over %.0f)", m.Promise, m.Measure, of, m.Took, m.Limit)
+	what := fmt.Sprint("promise ", m.Promise)
+	if m.Promise == 0 {
+		what = "its machine's memory"
+	}
+	return fmt.Sprintf("%s (%s%s is %.0f, over %.0f)", what, m.Measure, of, m.Took, m.Limit)
 }
 
 // A survival is what the verdict needs to know of a run, beyond the report's own fields.
@@ -37,6 +41,8 @@ type survival struct {
 	logbook.Losses
 	enough  bool // phones survived for promises 14 and 15 to hold
 	periodS float64
+
+	memoryMiB int // the servers' machine has
 }
 
 // findMisses holds the report's times to the promises.
@@ -56,6 +62,7 @@ func (r *Report) findMisses(run survival) {
 	hold(13, "routine_protected_p99_ms", "", r.RoutineProtectedP99Ms, protectedMs)
 	spreadS := spreadPeriods * run.periodS
 	for _, rebuild := range r.Rebuilds {
+		hold(0, "server_peak_mib", rebuild.Server, rebuild.ServerPeakMiB, float64(run.memoryMiB))
 		hold(13, "rebuild_seen_p99_ms", rebuild.Server, rebuild.RebuildSeenP99Ms, seenMs)
 		hold(13, "protected_p99_ms", rebuild.Server, rebuild.ProtectedP99Ms, protectedMs)
 		if rebuild.SpreadS != nil {
