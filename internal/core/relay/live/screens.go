@@ -90,6 +90,9 @@ func (v *View) CatchingUp(topic post.Topic) bool {
 	return untaken || !v.hub && !v.coverage(topic).done
 }
 
+// Awaits is CatchingUp, for a topic that the app may not have subscribed to.
+func (v *View) Awaits(topic post.Topic) bool { return v.screens.topics[topic] && v.CatchingUp(topic) }
+
 func (v *View) coverage(topic post.Topic) coverage {
 	if v.uplink == nil || v.uplink.watch.topics[topic] == nil || !v.screens.topics[topic] {
 		return coverage{}
@@ -136,7 +139,7 @@ func (v *View) answered(q question) bool {
 // Waiting counts the posts that are queued for other phones.
 func (v *View) Waiting() (posts int) {
 	for _, p := range v.peers {
-		posts += len(p.feed.fresh) + len(p.feed.late)
+		posts += len(p.feed.fresh) + p.feed.countLate()
 		for _, b := range p.feed.backlogs {
 			posts += len(b.items)
 		}
