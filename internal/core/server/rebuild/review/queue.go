@@ -31,7 +31,8 @@ type Queue struct {
 	unsettled map[event.ID]bool // those that have not been compared with what the history has under their ids
 	damaged   []string          // the keys of records that could not be read
 
-	lacked map[event.ID][]event.Span // the void positions of events that have not come
+	lacked    map[event.ID][]event.Span   // the void positions of events that have not come
+	firstVoid map[event.ID]event.Position // the earliest void position of each event; nil until they have been read
 
 	entries    map[held.Stamp]int // the size of each stored entry
 	entryBytes int

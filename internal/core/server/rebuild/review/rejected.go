@@ -22,8 +22,3 @@ func (q *Queue) acceptedAndComing() func(event.ID) bool {
 	gathering := sync.OnceValue(func() bool { return q.Gathering != nil && q.Gathering() })
 	return func(id event.ID) bool { return q.history.Roster.Accepted(id) && !q.Entering(id) && gathering() }
 }
-
-// Rejected is the held events that an operator has rejected.
-func (q *Queue) Rejected() []event.ID {
-	return slices.DeleteFunc(q.IDs(), func(id event.ID) bool { return !q.history.Roster.Rejected(id) })
-}

@@ -144,7 +144,7 @@ func (q *Queue) countWaiting() waiting {
 	return counts
 }
 
-// CountRejected is the length of Rejected.
+// CountRejected is how many held events an operator has rejected.
 func (q *Queue) CountRejected() int { return q.tally().rejected }
 
 // CountUnwrapped is how many of Unwrapped have not been rejected.

@@ -18,7 +18,9 @@ import (
 func (q *Queue) NoteVoid(at event.Position, id event.ID) {
 	if !q.Full() && !held.HasVoid(q.store, at, id) {
 		held.PutVoid(q.store, at, id)
-		q.forgetLine()
+		if first, met := q.firstVoid[id]; q.firstVoid != nil && (!met || at.Before(first)) {
+			q.firstVoid[id] = at
+		}
 	}
 	q.noteStampOf(id, at)
 }
@@ -30,6 +32,18 @@ func (q *Queue) noteStampOf(id event.ID, at event.Position) {
 	} else if !q.Full() && !slices.Contains(q.lacked[id], at.Span()) {
 		q.lacked[id] = append(q.lacked[id], at.Span())
 	}
+}
+
+// loadFirstVoids reads them only once, since each is a record of the store.
+func (q *Queue) loadFirstVoids() error {
+	if q.firstVoid != nil {
+		return nil
+	}
+	void, err := q.Voids()
+	if err == nil {
+		q.firstVoid = firstVoids(void)
+	}
+	return err
 }
 
 // Voids gives the event at each void position that is known.

@@ -59,7 +59,6 @@ func (w *wrapping) noteDue(stamp held.Stamp) {
 // have changed that, so the records beyond the bounds cost a round nothing.
 type line struct {
 	stamps       []held.Stamp
-	was          map[event.ID]event.Position // see firstVoids
 	used         map[bool]usage
 	pages        uint64 // the ledger's version of those
 	onlyImported bool
@@ -208,7 +207,7 @@ func (q *Queue) Wrap(onlyImported bool, stamp func(event.Event) event.Position) 
 		if mustWait(s.ID) {
 			continue
 		}
-		e, err := q.recordOf(s, line.was[s.ID])
+		e, err := q.recordOf(s, q.firstVoid[s.ID])
 		if err != nil {
 			unread = append(unread, s)
 			continue
@@ -234,11 +233,10 @@ func (q *Queue) line(onlyImported bool) (*line, error) {
 	if l := t.line; l != nil && l.onlyImported == onlyImported && (l.pages == pages || len(q.entries) == 0) {
 		return l, nil
 	}
-	void, err := q.Voids()
-	if err != nil {
+	if err := q.loadFirstVoids(); err != nil {
 		return nil, err
 	}
-	t.line = &line{stamps: q.dueForWrapping(), was: firstVoids(void), used: q.wrappedBytes(), pages: pages, onlyImported: onlyImported}
+	t.line = &line{stamps: q.dueForWrapping(), used: q.wrappedBytes(), pages: pages, onlyImported: onlyImported}
 	return t.line, nil
 }
 
