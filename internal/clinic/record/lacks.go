@@ -20,6 +20,8 @@ type Doubt struct {
 	Live phrase.Phrase
 	// Silences is the phones that may hold doses which the holder lacks.
 	Silences []silence.Silence
+	// EarlierStay says that the holder may lack a stay that has only just ended, and so a dose before each order's first.
+	EarlierStay bool
 	// Held says that some of the chart's records await review.
 	Held bool
 	// UncheckedUntil is as the function of that name gives it for the chart's alerts.
@@ -30,6 +32,13 @@ type Doubt struct {
 	CautionsOnly bool
 	// Now is the holder's time, if it may have records with no stamp.
 	Now int64
+	// Lead is how far that time may be ahead of the site's.
+	Lead int64
+}
+
+// DueOnlyByLead reports whether a time seems to have come, or nearly, but has not if the holder's clock is fast.
+func (d Doubt) DueOnlyByLead(at int64) bool {
+	return d.Lead != 0 && at > d.Now-d.Lead+OnTime.Milliseconds() && at <= d.Now+OnTime.Milliseconds()
 }
 
 // Lacks says in plain words what a chart may lack, allergies first.
@@ -43,11 +52,14 @@ func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	return phrase.Join(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
 }
 
-// allergyVerdict vouches for the allergies only if no missing record could add one, or restore one.
+// BearsOnAllergies reports whether a record of some kind could add an allergy to a chart, or restore one.
+func BearsOnAllergies(kind string) bool {
+	return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, kind)
+}
+
+// allergyVerdict vouches for the allergies only if no missing record bears on them.
 func allergyVerdict(missing History, d Doubt) phrase.Phrase {
-	doubtful := slices.ContainsFunc(missing, func(r *Record) bool {
-		return slices.Contains([]string{KindAllergy, KindRegister, KindMerge, KindSplit, KindCorrection}, r.Kind)
-	})
+	doubtful := slices.ContainsFunc(missing, func(r *Record) bool { return BearsOnAllergies(r.Kind) })
 	switch {
 	case doubtful || d.CutReferral || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")
