@@ -162,11 +162,11 @@ func (s *Story) Named() (entities []event.Entity) {
 // Author names a phone by its number.
 func (s *Story) Author(id event.ID) string { return fmt.Sprint("phone ", id.Phone) }
 
-// Entities is Named, as a server's snapshot gives it.
-func (s *Story) Entities() iter.Seq2[event.Entity, error] {
+// EntitiesWhere is some of Named, as a server's snapshot gives it.
+func (s *Story) EntitiesWhere(wanted func(event.Entity) bool) iter.Seq2[event.Entity, error] {
 	return func(yield func(event.Entity, error) bool) {
 		for _, entity := range s.Named() {
-			if !yield(entity, nil) {
+			if wanted(entity) && !yield(entity, nil) {
 				return
 			}
 		}

@@ -76,25 +76,33 @@ type chartSum struct {
 
 func (c charts) add(e *event.Entry) {
 	for _, entity := range e.Entities {
-		if c[entity] == nil {
-			c[entity] = &chartSum{}
-		}
-		c[entity].Add(e)
-		c[entity].count++
-		if e.Bare() {
-			c[entity].bare++
-		}
+		c.addTo(entity, e)
 	}
 }
 
-func (c charts) entities() []event.Entity {
-	return slices.SortedFunc(maps.Keys(c), func(a, b event.Entity) int {
-		return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
-	})
+func (c charts) addTo(entity event.Entity, e *event.Entry) {
+	if c[entity] == nil {
+		c[entity] = &chartSum{}
+	}
+	c[entity].Add(e)
+	c[entity].count++
+	if e.Bare() {
+		c[entity].bare++
+	}
+}
+
+func (c charts) entities() []event.Entity { return slices.SortedFunc(maps.Keys(c), compareEntities) }
+
+func compareEntities(a, b event.Entity) int {
+	return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Key, b.Key))
 }
 
 // Write writes an archive of a history, with its standing in a sentence.
 func Write(w io.Writer, src Source, standing string) error {
+	return write(w, src, standing, mostSummed)
+}
+
+func write(w io.Writer, src Source, standing string, mostCharts int) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	signed := sha256.New()
 	signedLines := json.NewEncoder(io.MultiWriter(out, signed))
@@ -105,7 +113,7 @@ func Write(w io.Writer, src Source, standing string) error {
 	if err := signedLines.Encode(first); err != nil {
 		return err
 	}
-	sums := charts{}
+	sums := newChartRange(event.Entity{}, mostCharts)
 	var line []byte
 	err := src.Entries(func(e *event.Entry) error {
 		sums.add(e)
@@ -113,13 +121,18 @@ func Write(w io.Writer, src Source, standing string) error {
 		_, err := out.Write(line)
 		return err
 	})
+	for err == nil {
+		if err = sums.list(signedLines); err != nil || sums.before == nil {
+			break
+		}
+		sums = newChartRange(*sums.before, mostCharts)
+		err = src.Entries(func(e *event.Entry) error {
+			sums.add(e)
+			return nil
+		})
+	}
 	if err != nil {
 		return err
-	}
-	for _, entity := range sums.entities() {
-		if err := signedLines.Encode(chartLine{Chart: entity, Count: sums[entity].count, Fingerprint: sums[entity].Sum(), Bare: sums[entity].bare}); err != nil {
-			return err
-		}
 	}
 	cert, signature := src.SignArchive(event.Hash(signed.Sum(nil)))
 	last := ending{hex.EncodeToString(cert.Key[:]), hex.EncodeToString(cert.Proof()), hex.EncodeToString(signature[:])}

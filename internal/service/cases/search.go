@@ -218,11 +218,12 @@ func labelsOf(view View, asked string) ([]string, error) {
 		return labels, nil
 	}
 	number, met := blood.LocalDonation(asked), map[string]bool{blood.DonationOf(asked): true}
-	for entity, err := range view.Entities() {
+	isProduct := func(e event.Entity) bool { return record.TypeOf(e) == record.UnitType && blood.IsProductOf(e.Key, number) }
+	for entity, err := range view.EntitiesWhere(isProduct) {
 		if err != nil {
 			return nil, err
 		}
-		if record.TypeOf(entity) == record.UnitType && !met[blood.DonationOf(entity.Key)] && blood.IsProductOf(entity.Key, number) {
+		if !met[blood.DonationOf(entity.Key)] {
 			met[blood.DonationOf(entity.Key)] = true
 			labels = append(labels, entity.Key)
 		}

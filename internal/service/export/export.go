@@ -17,8 +17,8 @@ type Source interface {
 	Stretches() ([]func() ([]*event.Entry, error), error)
 	// HeldCharts gives a reader of any one entity's share of those stretches.
 	HeldCharts() event.ChartReader
-	// Entities yields each entity that has a chart, in order of its first entry.
-	Entities() iter.Seq2[event.Entity, error]
+	// EntitiesWhere yields those that have a chart and pass a test, once each, in order of their first entries.
+	EntitiesWhere(func(event.Entity) bool) iter.Seq2[event.Entity, error]
 	// Kin gives the entities whose charts must be read with one's.
 	Kin(event.Entity) ([]event.Entity, error)
 	cases.Roster

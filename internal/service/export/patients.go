@@ -11,6 +11,7 @@ import (
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
+	"lifeboat/internal/model/event"
 )
 
 var patientColumns = []string{
@@ -33,13 +34,11 @@ func writePatients(w io.Writer, src Source, standing Standing) error {
 		return err
 	}
 	var keys []string
-	for entity, err := range src.Entities() {
+	for entity, err := range src.EntitiesWhere(func(e event.Entity) bool { return record.TypeOf(e) == record.PatientType }) {
 		if err != nil {
 			return err
 		}
-		if record.TypeOf(entity) == record.PatientType {
-			keys = append(keys, entity.Key)
-		}
+		keys = append(keys, entity.Key)
 	}
 	list := &lister{charts: newFolder(src, clinic.Need{SkipLeft: true}), standing: standing}
 	var jobs []func() ([]patientRow, error)

@@ -31,6 +31,11 @@ func (f *files) entitiesOf(s *decodedPage) (entities []event.Entity, _ error) {
 
 // Entities yields each entity that has a chart, once, in order of its first entry. It reads a little of every page.
 func (v *View) Entities() iter.Seq2[event.Entity, error] {
+	return v.EntitiesWhere(func(event.Entity) bool { return true })
+}
+
+// EntitiesWhere is Entities for those that pass a test. It takes memory for no others.
+func (v *View) EntitiesWhere(wanted func(event.Entity) bool) iter.Seq2[event.Entity, error] {
 	return func(yield func(event.Entity, error) bool) {
 		met := map[[16]byte]bool{} // hashes, in a fifth of the memory that names would take
 		var name []byte
@@ -40,7 +45,7 @@ func (v *View) Entities() iter.Seq2[event.Entity, error] {
 				yield(event.Entity{}, err)
 				return
 			}
-			for _, entity := range entities {
+			for _, entity := range slices.DeleteFunc(entities, func(e event.Entity) bool { return !wanted(e) }) {
 				name = appendBytes(appendBytes(name[:0], entity.Type), entity.Key)
 				sum := sha256.Sum256(name)
 				if !met[[16]byte(sum[:])] && entity != event.WrapperChart && !yield(entity, nil) {
