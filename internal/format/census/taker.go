@@ -239,7 +239,7 @@ func (t *Taker) wards() map[event.Entity][]string {
 	}
 	for _, use := range t.uses {
 		for _, entity := range use.Charts {
-			need(entity, use.Wards)
+			need(entity, use.LineWards())
 		}
 	}
 	spreadOverCrowds(t, wards, need)
