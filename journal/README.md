@@ -14,5 +14,6 @@ To start, read these:
 | An outage | [Hubs](hubs.md), [senders go by the channel](senders-go-by-the-channel.md), [who has been heard](who-has-been-heard.md) |
 | The air | [Sharing turns](sharing-turns.md), [news with the list](news-with-the-list.md), [stamps for posts](stamps-for-posts.md), [followers, undone](followers-of-the-tail.md), [with no server](the-air-with-no-server.md), [the app's work](work-that-grew-with-the-board.md) |
 | A raid | [Spreading](spreading.md), [the site was lost](the-site-was-lost.md), [acts that cross](acts-that-cross.md) |
+| Memory | [Counting memory](counting-memory.md), [bounded reads](bounded-reads.md) |
 | Pictures | [A picture follows its record](a-picture-follows-its-record.md), [room for pictures](room-for-pictures.md) |
 | How it is checked | [The simulator](simulator.md), [the drill](drill.md), [the independent check](independent-check.md) |
