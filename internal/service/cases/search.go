@@ -218,7 +218,9 @@ func labelsOf(view View, asked string) ([]string, error) {
 		return labels, nil
 	}
 	number, met := blood.LocalDonation(asked), map[string]bool{blood.DonationOf(asked): true}
-	isProduct := func(e event.Entity) bool { return record.TypeOf(e) == record.UnitType && blood.IsProductOf(e.Key, number) }
+	isProduct := func(e event.Entity) bool {
+		return record.TypeOf(e) == record.UnitType && blood.IsProductOf(e.Key, number)
+	}
 	for entity, err := range view.EntitiesWhere(isProduct) {
 		if err != nil {
 			return nil, err
