@@ -10,8 +10,10 @@
 
 **The same mistake elsewhere.** A third site that inherited such a gap, or a cut file's, knew nothing of how far the file had gone, and any whole export closed it. It now stays open there until that site has imported the damaged or cut file itself.
 
+**The first fix was not enough.** A tester (a model) closed the gap with the export of a replacement that had one new record and had not heard three phones, and with a rescue from old backups, which were dated by when they were read. An export now says if three phones or more were unheard, and its stamps then count for nothing. A folder is dated by its files, so a backup that is copied again without their times still passes for new. `TestAnExportSaysIfItsServerHadNotHeardThreePhones` and `TestAPhonesFolderIsAsOldAsItsFiles` show those.
+
 **Rejected.** A date on every export: two servers' exports of one history would no longer have the same bytes. Closing only with a later term: a rescue has none.
 
 **Tests.** `TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk`, which failed before, and `TestARescueIsDatedByAllButTwoOfItsSitesPhones`. In `TestAShorterExportDoesNotCloseTheGapOfADamagedDisk`, both exports now have a later stamp, so that only their length differs.
 
-**Cost.** Rescue files have format 6. A rescue that was made before the damaged disk was read must be made again, and a rebuilt server's export needs one new record.
+**Cost.** Rescue files have format 6. A rescue that was made before the damaged disk was read must be made again, from phones that have run since, and a rebuilt server's export needs one new record.

@@ -148,14 +148,17 @@ func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	s.expectFormerGaps("after an older export", true)
 	s.importLines(rescuedAsOf(damagedBy-1, all[:4])...)
 	s.expectFormerGaps("after an older rescue", true)
+	unheard := string(export.Gaps{Unheard: 3}.AddTo([]byte(all[0])))
+	s.importLines(marked(slices.Concat([]string{unheard}, all[1:4], []string{stampedLater(2, 1)})...)...)
+	s.expectFormerGaps("after a later export of a server that had not heard three phones", true)
 
 	next := newSite(t, 3, server.Config{})
-	s.await(v1+"status", fields{"events": "4"})
+	s.await(v1+"status", fields{"events": "5"})
 	next.importLines(slices.Collect(strings.Lines(s.do(request{path: v1 + "export?partial"}).Body.String()))...)
 	next.importLines(marked(all[:4]...)...)
 	next.expectFormerGaps("at a third site, after an older export", true)
 
-	s.importLines(rescuedAsOf(damagedBy, all)...)
+	s.importLines(rescuedAsOf(damagedBy, append(all, stampedLater(2, 1)))...)
 	s.expectFormerGaps("after a later rescue", false)
 }
 

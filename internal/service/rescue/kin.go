@@ -52,7 +52,7 @@ type Survey struct {
 	HasLinks          bool                  // some line says what its phone's boot followed
 	// Unnamed is the made-up positions of the Extent that stand for losses of unknown size.
 	Unnamed event.Spans `json:",omitempty"`
-	// DamagedBy is as in export.Gaps. AsOf is the latest time that the file shows its site to have reached.
+	// DamagedBy is as in export.Gaps. AsOf is a time at which the file is known to have had all that was safe, or zero.
 	DamagedBy, AsOf int64 `json:",omitempty"`
 	End             End
 	// Partial is the operator's word to take a file that was cut.
@@ -88,6 +88,8 @@ func SurveyOf(file io.Reader) (Survey, error) {
 	var marks marksMet
 	var unplaced, promised stretch.Ranges
 	var highest, lastStamped event.Term
+	var lastStamp int64
+	var unheard bool
 	for line, err := range Lines(file) {
 		if err != nil {
 			return Survey{}, err
@@ -112,7 +114,8 @@ func SurveyOf(file io.Reader) (Survey, error) {
 		survey.HasLinks = survey.HasLinks || line.linked
 		survey.noteExtent(&line, reached)
 		survey.DamagedBy = max(survey.DamagedBy, line.gaps.DamagedBy)
-		survey.AsOf = max(survey.AsOf, line.gaps.RescuedAsOf, line.Stamped*1000)
+		survey.AsOf, lastStamp = max(survey.AsOf, line.gaps.RescuedAsOf), max(lastStamp, line.Stamped*1000)
+		unheard = unheard || line.gaps.Unheard > 0
 		if line.ForReview {
 			survey.ForReview++
 		} else {
@@ -137,7 +140,10 @@ func SurveyOf(file io.Reader) (Survey, error) {
 		}
 	}
 	if survey.DamagedBy != 0 { // the clock that dated it may have been slow
-		survey.DamagedBy = max(survey.DamagedBy, survey.AsOf+1)
+		survey.DamagedBy = max(survey.DamagedBy, lastStamp+1)
+	}
+	if survey.AsOf == 0 && !unheard { // a new record shows nothing of the old ones on phones that were not heard
+		survey.AsOf = lastStamp
 	}
 	survey.Positions, survey.Former = event.SpansOf(positions...), event.SpansOf(former...).FromStart()
 	survey.Stamps, survey.ReviewStamps = event.SpansOf(stamps...), event.SpansOf(reviewStamps...)

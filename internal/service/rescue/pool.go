@@ -42,7 +42,7 @@ type Pool struct {
 	checkpoints []checkpoint.Issue
 	sections    []directory.Part                // of snapshots
 	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
-	made        map[event.PhoneID]int64         // by line: when it was read
+	made        map[event.PhoneID]int64         // by line: see bundle.Bundle
 	report      Report
 }
 
@@ -175,7 +175,7 @@ func (p *Pool) noteAbsent() {
 	}
 }
 
-// asOf is a time by which all but two of the site's phones were yet to be read, so that one of these has whatever was safe
+// asOf is a time since which all but two of the site's phones have been in use, so that one of these has whatever was safe
 // then. It is zero if there is none.
 func (p *Pool) asOf() int64 {
 	var times []int64

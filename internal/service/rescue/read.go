@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/trust"
@@ -108,7 +107,7 @@ func readPhone(path string, consent consent) (bundle.Bundle, error) {
 		return bundle.Bundle{}, err
 	}
 	b := bundle.Of(p)
-	b.Made = time.Now().UnixMilli()
+	b.Made = folder.LastWritten(path)
 	return b, nil
 }
 

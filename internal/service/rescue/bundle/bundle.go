@@ -56,7 +56,7 @@ type Bundle struct {
 	// Directory has its snapshot, which only the kit opens.
 	Directory []directory.Part `cbor:"-"`
 	Unread    Unread           `cbor:"-"`
-	// Made is when the phone was read, in Unix milliseconds, or zero if that is not known.
+	// Made is when the phone was last known to be like this, in Unix milliseconds, or zero if that is not known.
 	Made int64 `cbor:"-"`
 }
 
