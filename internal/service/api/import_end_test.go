@@ -106,6 +106,10 @@ func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
 
 var damagedBy = formerTime + 60_000
 
+func rescuedAsOf(at int64, lines []string) []string {
+	return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
+}
+
 // stampedLater is a note from after the damaged disk was read.
 func stampedLater(term, seq int) string {
 	return strings.ReplaceAll(formerLine(8, term, seq, "note", `{}`, ""), fmt.Sprint(formerTime), fmt.Sprint(damagedBy+1000))
@@ -129,9 +133,9 @@ func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
 	s.importLines(fromDamagedDisk(notesOfATerm(3))...)
-	s.importLines(marked(append(notesOfATerm(2), stampedLater(2, 1))...)...)
+	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(2))...)
 	s.expectFormerGaps("after a shorter export", true)
-	s.importLines(marked(append(notesOfATerm(4), stampedLater(2, 1))...)...)
+	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(4))...)
 	s.expectFormerGaps("after a longer one", false)
 }
 
@@ -139,18 +143,14 @@ func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s, all := newSite(t, 3, server.Config{}), notesOfATerm(5)
-	rescuedAsOf := func(at int64, lines []string) []string {
-		return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
-	}
 	s.importLines(fromDamagedDisk(all[:2])...)
 	s.expectFormerGaps("after the damaged disk's export", true)
 	s.importLines(marked(all[:3]...)...)
 	s.expectFormerGaps("after an older export", true)
 	s.importLines(rescuedAsOf(damagedBy-1, all[:4])...)
 	s.expectFormerGaps("after an older rescue", true)
-	unheard := string(export.Gaps{Unheard: 3}.AddTo([]byte(all[0])))
-	s.importLines(marked(slices.Concat([]string{unheard}, all[1:4], []string{stampedLater(2, 1)})...)...)
-	s.expectFormerGaps("after a later export of a server that had not heard three phones", true)
+	s.importLines(marked(append(all[:4:4], stampedLater(2, 1))...)...)
+	s.expectFormerGaps("after a later export, whose server may not have heard the phones that have the rest", true)
 
 	next := newSite(t, 3, server.Config{})
 	s.await(v1+"status", fields{"events": "5"})

@@ -38,8 +38,6 @@ type Gaps struct {
 	Unnamed []event.Position `json:"missing_unnamed"`
 	// DamagedBy is when a server's damaged disk was read, in Unix milliseconds. Whatever it lost was written before that.
 	DamagedBy int64 `json:"damaged_by"`
-	// Unheard is as in history.Omitted.
-	Unheard int64 `json:"unheard_phones"`
 	// RescuedAsOf is a time at which a rescue's phones had everything that was safe.
 	RescuedAsOf int64 `json:"rescued_as_of"`
 	// FormerWrites is the same for the made-up terms in Inherited.
@@ -78,7 +76,7 @@ func GapsOf(own, inherited event.Spans, omitted history.Omitted) Gaps {
 	g := Gaps{
 		Own: lastOf(own), Inherited: lastOf(inherited), Writes: endsOf(omitted.Lacked, mostRanges),
 		Held: endsOf(omitted.Held, mostKeptOut), Rejected: endsOf(omitted.Rejected, mostKeptOut),
-		Notices: tail(omitted.Notices, mostNotices), Unheard: int64(omitted.Unheard),
+		Notices: tail(omitted.Notices, mostNotices),
 		Through: tail(lastOf(omitted.Listed), mostTerms), Unplaced: endsOf(omitted.Unplaced, mostRanges),
 	}
 	for _, phone := range tail(omitted.Phones, mostKeptOut) {
@@ -157,9 +155,7 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
 	b = appendList(b, "missing_unnamed", g.Unnamed, jsontext.AppendPosition)
-	b = appendNumber(b, "damaged_by", g.DamagedBy)
-	b = appendNumber(b, "unheard_phones", g.Unheard)
-	b = appendNumber(b, "rescued_as_of", g.RescuedAsOf)
+	b = appendTime(appendTime(b, "damaged_by", g.DamagedBy), "rescued_as_of", g.RescuedAsOf)
 	b = appendList(b, "export_through", g.Through, jsontext.AppendPosition)
 	b = appendPairs(b, "export_unplaced", g.Unplaced, jsontext.AppendID)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)
@@ -172,11 +168,11 @@ func (g Gaps) AddTo(b []byte) []byte {
 	return append(appendPairs(b, "rejected_writes", g.Rejected, jsontext.AppendID), "}\n"...)
 }
 
-func appendNumber(b []byte, name string, n int64) []byte {
-	if n == 0 {
+func appendTime(b []byte, name string, at int64) []byte {
+	if at == 0 {
 		return b
 	}
-	return fmt.Appendf(b, ",%q:%d", name, n)
+	return fmt.Appendf(b, ",%q:%d", name, at)
 }
 
 func appendJSON[T any](b []byte, item T) []byte {

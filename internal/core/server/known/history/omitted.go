@@ -19,8 +19,6 @@ type Omitted struct {
 	BlindSpells []roster.BlindSpell
 	// Unnamed says that it may lack more than these name, since it is of a stopped server's disk which is damaged.
 	Unnamed bool
-	// Unheard is how many phones its server had yet to hear, if they are enough to have the only copies of saved records.
-	Unheard int
 	// Listed is the positions that the file does have, and Unplaced its writes that have none. If it is cut, it omits some of them.
 	Listed   event.Spans
 	Unplaced stretch.Ranges
