@@ -10,6 +10,8 @@
 
 **The same mistake elsewhere.** Without the server's word on a chart, an app took it to lack imported records only if its numbers had a hole. A record at the end of a chart leaves none. The app now goes by the server's own rule: any chart with an imported record.
 
+**Later.** A tester (a model) found that the end of any other file of that site ended the stopped import too, so an older export made a given dose due again. An end now says which stopped imports were still to bring something that its file lacked, and those stay open. `TestAnImportThatStopsBeforeARescuesUnsentWritesSaysThatItLacksThem` failed before that.
+
 **Test.** `TestAStoppedImportThatGivesNewPositionsGivesNoAllClear`, which now also has an imported dose, the server's answer, and an app with no answer. It failed before, and fails without the rule for imported doses.
 
 **Cost.** Four bytes of roster for each import. While one runs, every order at the site is in doubt until its next dose.

@@ -44,6 +44,9 @@ func (s *Server) closeUnlockedGaps() {
 		record := roster.Import{Found: found.OfTerm(locked.StandIns)}
 		record.Extent = s.roster.ImportedWith(event.Spans{{Term: locked.StandIns, From: 1, To: 1}})
 		record.Ended = s.roster.EndedWithGaps(record.Extent) && len(gaps.Intersect(record.Extent).Minus(found)) == 0
+		if record.Ended {
+			record.Awaited = s.roster.StillAwaited(gaps.Minus(found))
+		}
 		if len(record.Found) > 0 || record.Ended {
 			_ = s.RecordImport(record) // it fails only if no term is open, and is tried again
 		}

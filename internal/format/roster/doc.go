@@ -82,7 +82,8 @@
 //     sites that it had imported with gaps; 4, its positions whose events were here already; 5, true at the end of a file; 6,
 //     the position here that follows its last gap; 300, its positions whose entries keep them; 301, its blind spells, each a
 //     map: 1, the term that ended it; 2, when, in Unix milliseconds; 3, how many phones were given up; 302, true at the
-//     start of a file; 303, when its damaged disk was read.
+//     start of a file; 303, when its damaged disk was read; 304, with an end, positions that imports which
+//     have stopped were still to bring.
 //   - Key 125, with a write-off, the writes that only an edge names: ranges of ids.
 //   - Key 240, a role: `[phone, role]`, with 0 for a carer, 1 for a reader and 2 for a holder.
 //   - Key 241, carers: `[[name, salt, hash, removed]…]`. The hash of a PIN is 16 bytes of PBKDF2 with HMAC-SHA-256, in 10,000

@@ -28,6 +28,8 @@ type Import struct {
 	KeptOut KeptOut     `cbor:"236,keyasint,omitzero"`
 	// BlindSpells is the former site's. Its phones cannot be heard here, so only a check of each chart ends their cautions.
 	BlindSpells []BlindSpell `cbor:"301,keyasint,omitempty"`
+	// Awaited goes with Ended: some of what other files were still to bring when their imports stopped. Those have not ended.
+	Awaited event.Spans `cbor:"304,keyasint,omitzero"`
 	// DamagedBy is set if the file came from a damaged disk: what that lost was written before this time, in Unix milliseconds.
 	DamagedBy int64 `cbor:"303,keyasint,omitempty"`
 	// Begun is set before a file's first line is taken, and an Ended record must follow. 0.8.0 wrote that only if there were gaps.
@@ -58,7 +60,7 @@ type imports struct {
 	keptOut         KeptOut
 	toldBy          map[event.PhoneID]Import // of each of its phones
 	ended           []Import                 // the latest such record of each former site
-	begun           []Import                 // those that no such record has followed
+	begun           []Import                 // those that no such record has ended
 }
 
 func (all *imports) add(record Import) {
@@ -70,7 +72,9 @@ func (all *imports) add(record Import) {
 	if record.Ended {
 		all.ended = slices.DeleteFunc(all.ended, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
 		all.ended = append(all.ended, record)
-		all.begun = slices.DeleteFunc(all.begun, func(earlier Import) bool { return earlier.sharesTermWith(record.Extent) })
+		all.begun = slices.DeleteFunc(all.begun, func(earlier Import) bool {
+			return earlier.sharesTermWith(record.Extent) && len(earlier.Expected().Intersect(record.Awaited)) == 0
+		})
 	} else if (record.Begun || len(record.InPlace) > 0) && len(record.Extent) > 0 {
 		all.begun = append(all.begun, record)
 	}
@@ -157,6 +161,17 @@ func (r *Roster) Unended() (u Unended) {
 		}
 	}
 	return u
+}
+
+// StillAwaited is given the positions that are missing, less those of a file that has ended. It picks one of them for each import
+// that has not ended, and was to bring any.
+func (r *Roster) StillAwaited(missing event.Spans) (awaited event.Spans) {
+	for _, record := range r.imports.begun {
+		if its := record.Expected().Intersect(missing); len(its) > 0 {
+			awaited = awaited.Union(event.Spans{its[len(its)-1].Last().Span()})
+		}
+	}
+	return awaited
 }
 
 // EndedWithGaps reports whether the last import of the former site that had some positions is among AfterFormerGaps.

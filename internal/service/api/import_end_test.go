@@ -69,8 +69,19 @@ func TestAnImportThatStopsBeforeARescuesUnsentWritesSaysThatItLacksThem(t *testi
 	}
 	s.await(v1+"status", fields{"events": "2048"})
 	s.expectFormerGaps("after it stopped", true)
+	expectDoubt := func(when string, want bool) {
+		t.Helper()
+		check(s.api.do(t.Context(), func(core *server.Server) {
+			if after := core.Roster().AfterFormerGaps(); len(after) > 0 != want || len(core.Roster().Unended().Unsent) > 0 != want {
+				t.Errorf("%s, doses are doubted before %v", when, after)
+			}
+		}))
+	}
+	s.importLines(marked(notesOfATerm(3)...)...)
+	expectDoubt("after an older export of that site", true)
 	s.importLines(lines...)
 	s.expectFormerGaps("after it was run again", false)
+	expectDoubt("after it was run again", false)
 }
 
 func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {

@@ -73,6 +73,7 @@ func (im *importer) recordEnd(ctx context.Context) error {
 		record.Found = record.Found.Union(event.SpansOf(im.held...)).Union(im.survey.Unused).Union(s.UnlockedSince())
 		record.Found = record.Found.Intersect(gaps).Union(im.survey.restsBrought(gaps, s.Roster()))
 		record.Extent = s.Roster().ImportedWith(im.survey.Extent)
+		record.Awaited = s.Roster().StillAwaited(gaps.Minus(record.Found).Minus(im.survey.Extent).Minus(im.survey.Inherited))
 		left = gaps.Intersect(record.Extent).Minus(record.Found)
 		isNews = len(record.Found)+len(left) > 0 || len(record.Extent) > 0 && len(s.Roster().AfterFormerGaps()) > 0 ||
 			len(s.Roster().Unfinished()) > 0
