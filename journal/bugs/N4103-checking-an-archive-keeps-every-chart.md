@@ -2,7 +2,7 @@
 
 **Found by** a review of what else grows with the number of charts, as in [S57](S57-replacement-runs-out-of-memory.md).
 
-**How it shows.** `archive.Verify` holds about 500 bytes for each chart. A long mission's 100,000 take 50 MB. Two million would take a server that checks an uploaded archive past 1 GiB.
+**How it shows.** `archive.Verify` holds about 370 bytes for each chart. A long mission's 100,000 take 37 MB. Two million would take a server that checks an uploaded archive past 1 GiB.
 
 **Cause.** A chart's entries are spread over the whole file, and its fingerprint is a chain. So each chart's state is kept until the list at the end.
 

@@ -1,13 +1,17 @@
 package event
 
+import "sync"
+
 // A Fingerprint sums up one entity's entries: it chains the heads of the entity's chains, in term order.
 // The zero value is that of no entries.
 type Fingerprint struct {
 	earlier Hash // of the terms before the last
 	head    Hash // of the last term's chain
 	term    Term
-	scratch []byte
 }
+
+// hashBuffers are shared, since there may be a fingerprint for every chart, and each would keep its largest entry.
+var hashBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Add takes the entity's next entry by position.
 func (f *Fingerprint) Add(e *Entry) {
@@ -16,13 +20,10 @@ func (f *Fingerprint) Add(e *Entry) {
 		f.head = Hash{}
 		f.term = e.Position.Term
 	}
-	f.scratch = e.AppendHashed(f.scratch[:0])
-	f.head = Link(f.head, Digest(f.scratch))
-}
-
-// Clone is a copy that can go on by itself.
-func (f *Fingerprint) Clone() Fingerprint {
-	return Fingerprint{earlier: f.earlier, head: f.head, term: f.term}
+	buffer, _ := hashBuffers.Get().(*[]byte)
+	defer hashBuffers.Put(buffer)
+	*buffer = e.AppendHashed((*buffer)[:0])
+	f.head = Link(f.head, Digest(*buffer))
 }
 
 // Sum is the fingerprint of the entries so far.

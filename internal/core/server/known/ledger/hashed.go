@@ -43,7 +43,7 @@ func (h *hashed) resume(c chain) *hasher {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if p := h.byChart[c.entity]; len(p.decodedPages) <= len(x.filed) && slices.Equal(p.decodedPages, x.filed[:len(p.decodedPages)]) {
-		x.Fingerprint = p.fingerprint.Clone()
+		x.Fingerprint = p.fingerprint
 		x.done = len(p.decodedPages)
 	}
 	return x
@@ -57,7 +57,7 @@ func (x *hasher) add(decodedPage int, entries []event.Entry) {
 		x.Add(&entries[i])
 	}
 	if decodedPage == len(x.filed)-1 {
-		x.memory.keep(x.chart, hashedPrefix{decodedPages: x.filed, fingerprint: x.Clone()})
+		x.memory.keep(x.chart, hashedPrefix{decodedPages: x.filed, fingerprint: x.Fingerprint})
 	}
 }
 
