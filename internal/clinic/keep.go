@@ -47,6 +47,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		return withoutFinishedDrugs(entity, history, keep)
 	case observations > recent:
 		keepLatestSignsInAnyZone(entity, history, keep)
+		keepWeights(history, keep)
 		abridge.KeepAfterTies(history, keep)
 	}
 	return keep

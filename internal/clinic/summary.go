@@ -201,7 +201,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	p.raiseMisdated(in, sum, list)
 	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
-	list.RaiseOverdoses(in, p.stays.InLast, p.weight)
+	list.RaiseOverdoses(in, p.stays.InLast, p.weights)
 	sum.Open.RaiseParted(in, p.Relatives(), Describe)
 	p.raisePartedItems(in)
 	p.raiseReferred(in, list)

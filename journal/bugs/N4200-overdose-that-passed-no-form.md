@@ -8,7 +8,8 @@
 
 **Fix.** The chart holds this stay's orders and doses to the site's and the orders' maximums, and raises the hazard `overdose` unless a form was given a reason. Doses that are as ordered share their order's hazard. An infusion is held to daily maximums, on the form too.
 
-**Keeping it off an ordinary day.** The form adds up 24 hours. The chart adds up 22, or a fixed six-hourly round with one late dose would have five doses in a day. It allows a tenth more by weight, or a small loss of weight would raise every earlier dose.
+**Keeping it off an ordinary day.** The form adds up 24 hours. The chart adds up 22, or a fixed six-hourly round with one late dose would have five doses in a day. The first form held every dose to the latest weight, with a tenth to spare. An independent tester (a model) got a hazard for each past dose once an estimate was replaced, or an order with a reason was corrected.
+A dose now goes by the weight of its time, with 15% to spare, so phones keep a chart's last 32 weights. A corrected order's reason still covers the doses that it had.
 
 **Tests.** `overdoses_test.go` in `clinic/drugs`, and `TestAWeightPutsAnEarlierOverdoseOnTheBoard`.
 

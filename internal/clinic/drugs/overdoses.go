@@ -2,6 +2,7 @@ package drugs
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -18,16 +19,18 @@ import (
 const (
 	// shortDay is the span in which doses count towards a daily maximum. A late dose and a punctual one a day later are no overdose.
 	shortDay = 22 * hour
-	// weightVaries is how much heavier the patient may have been when a dose was worked out.
-	weightVaries = 1.1
+	// weightVaries is how much heavier the patient may have been when an order was worked out. A newborn loses up to a tenth.
+	weightVaries = 1.15
 )
 
-// An overdoseCheck is one pass over a list.
+// An overdoseCheck is one pass over a list. Each method has its own copy, and so its own kg.
 type overdoseCheck struct {
 	*List
-	kg     float64
-	limits map[nameAndRoute][]limit
-	totals map[totalKey][]float64 // see runningTotal
+	weight  func(at int64) float64
+	kg      float64 // at the time of the record that is being checked
+	limits  map[nameAndRoute][]limit
+	reasons map[*order]finding.Answers
+	totals  map[totalKey][]float64 // see runningTotal
 }
 
 type nameAndRoute struct {
@@ -44,15 +47,15 @@ type overdose struct {
 }
 
 // RaiseOverdoses raises a hazard for each open order and given dose of a stay that passes a maximum, unless a form was
-// given a reason for that. The weight is zero if it is not known.
-func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool, kg func() float64) {
+// given a reason for that. A dose goes by the weight of its time, and an open order by the latest. A weight is zero if it is not known.
+func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool, weights func() func(at int64) float64) {
 	if !l.table.HasMaximums() && !slices.ContainsFunc(l.orders, func(o *order) bool { return o.MaxDaily != "" }) {
 		return
 	}
-	c := overdoseCheck{l, kg(), map[nameAndRoute][]limit{}, map[totalKey][]float64{}}
+	c := overdoseCheck{List: l, weight: weights(), limits: map[nameAndRoute][]limit{}, reasons: map[*order]finding.Answers{}, totals: map[totalKey][]float64{}}
 	var found []overdose
 	for _, o := range l.orders {
-		if danger := c.ofOrder(o); danger.Text != "" && inStay(o.record) && (o.Open() || o.ownDose != 0) && !answered(o.answers(), danger) {
+		if danger := c.ofOrder(o); danger.Text != "" && inStay(o.record) && !answered(o.answers(), danger) {
 			found = append(found, overdose{o.record, danger})
 		}
 	}
@@ -79,7 +82,7 @@ func answered(answers finding.Answers, danger finding.Finding) bool {
 	return slices.ContainsFunc(answers, func(a finding.Answer) bool { return a.Level == finding.LevelDanger && a.Code == danger.Code })
 }
 
-func (c *overdoseCheck) limitsOf(drug *name, route string) []limit {
+func (c overdoseCheck) limitsOf(drug *name, route string) []limit {
 	key := nameAndRoute{drug, route}
 	limits, known := c.limits[key]
 	if !known {
@@ -90,7 +93,7 @@ func (c *overdoseCheck) limitsOf(drug *name, route string) []limit {
 }
 
 // passes gives the danger of an amount that is surely over a limit, or the zero finding.
-func (c *overdoseCheck) passes(l limit, given amount) finding.Finding {
+func (c overdoseCheck) passes(l limit, given amount) finding.Finding {
 	if most, _ := l.forWeight(c.kg * weightVaries); most.value > 0 && given.exceeds(most) {
 		return l.check(given, c.kg)
 	}
@@ -98,13 +101,19 @@ func (c *overdoseCheck) passes(l limit, given amount) finding.Finding {
 }
 
 // read gives the least that an order's or a dose's amount can be taken for.
-func (c *overdoseCheck) read(written string) amount {
+func (c overdoseCheck) read(written string) amount {
 	plain, _ := cutManner(written)
 	return cmp.Or(mostOf(plain, c.kg), product(plain))
 }
 
+// readAt reads a dose at the weight of its own time.
+func (c overdoseCheck) readAt(d *dose) amount {
+	c.kg = c.weight(d.At)
+	return c.read(d.asOrdered().Dose)
+}
+
 // asks gives what an order asks for, in the terms of a limit.
-func (c *overdoseCheck) asks(o *order, l limit) amount {
+func (c overdoseCheck) asks(o *order, l limit) amount {
 	switch {
 	case o.Shape == Infusion && l.daily:
 		return o.infusedInADay(o.Rate, c.kg)
@@ -116,7 +125,16 @@ func (c *overdoseCheck) asks(o *order, l limit) amount {
 	return c.read(o.Dose)
 }
 
-func (c *overdoseCheck) ofOrder(o *order) (danger finding.Finding) {
+// ofOrder gives the first danger of an order that is open, or has had a dose. One that has ended goes by the weight at its last.
+func (c overdoseCheck) ofOrder(o *order) (danger finding.Finding) {
+	switch {
+	case o.record.Struck || !o.Open() && o.ownDose == 0:
+		return danger
+	case o.Open():
+		c.kg = c.weight(math.MaxInt64)
+	default:
+		c.kg = c.weight(o.ownDose)
+	}
 	for _, l := range c.limitsOf(o.name, o.Route) {
 		danger = cmp.Or(danger, c.passes(l, c.asks(o, l)))
 	}
@@ -124,7 +142,8 @@ func (c *overdoseCheck) ofOrder(o *order) (danger finding.Finding) {
 }
 
 // ofDose gives the first danger of a dose that is neither its order's nor answered.
-func (c *overdoseCheck) ofDose(d *dose) finding.Finding {
+func (c overdoseCheck) ofDose(d *dose) finding.Finding {
+	c.kg = c.weight(d.At)
 	full, o := d.asOrdered(), d.order
 	for _, l := range slices.Concat(c.limitsOf(d.name, full.Route), c.orderedMaximums(d)) {
 		given, together := c.read(full.Dose), []*dose{d}
@@ -143,27 +162,48 @@ func (c *overdoseCheck) ofDose(d *dose) finding.Finding {
 	return finding.Finding{}
 }
 
-// accountedFor reports whether a dose's danger needs no hazard of its own. That is so if its order asks for as much, and
-// has the hazard or a reason. It is also so if a reason was given for this dose, for the last to be written of those that
-// count together, or for the order's later doses.
-func (c *overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
-	var ordered amount
-	if o := d.order; o != nil && !o.record.Struck && o.drugKey == d.name.key {
-		ordered = c.asks(o, l)
-		if given.comparableTo(ordered) && !given.exceeds(ordered) && c.ofOrder(o).Text != "" {
-			return true
-		}
-	}
+// accountedFor reports whether a dose's danger needs no hazard of its own. That is so if a reason was given for this dose, or for
+// the last to be written of those that count together. It is also so if its order asks for as much, and has the hazard or
+// a reason, or if a reason covers that much in the order's later doses.
+func (c overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
 	last := slices.MaxFunc(together, func(a, b *dose) int { return byWriting(a.record, b.record) })
 	if answered(finding.AnswersIn(d.record, last.record), danger) {
 		return true
 	}
-	_, covered := d.order.answers().To(danger.Because(l.cause(c.kg), answeredFor(given, ordered).String()))
-	return covered
+	o := d.order
+	if o == nil || o.drugKey != d.name.key {
+		return false
+	}
+	reasons := c.reasonsFor(o)
+	ordered := c.asks(o, l)
+	if ordered != o.asksAtNoWeight(l) { // it was worked out at some earlier weight, and rounded
+		ordered.value *= weightVaries
+	}
+	if within(given, ordered) && (answered(finding.AnswersOnceIn(o.record), danger) || c.ofOrder(o).Text != "") {
+		return true
+	}
+	return slices.ContainsFunc(reasons, func(a finding.Answer) bool {
+		return a.Level == finding.LevelDanger && a.Code == danger.Code && within(given, parseAmount(finding.LastPart(a.Cause)))
+	})
+}
+
+func within(given, most amount) bool { return given.comparableTo(most) && !given.exceeds(most) }
+
+// asksAtNoWeight differs from what an order asks only if that goes by weight.
+func (o *order) asksAtNoWeight(l limit) amount { return overdoseCheck{}.asks(o, l) }
+
+// reasonsFor gives the answers that have covered an order's doses. Its own did so even if it has since been corrected.
+func (c overdoseCheck) reasonsFor(o *order) finding.Answers {
+	reasons, known := c.reasons[o]
+	if !known {
+		reasons = append(o.answers(), finding.AnswersOnceIn(o.record)...)
+		c.reasons[o] = reasons
+	}
+	return reasons
 }
 
 // orderedMaximums gives the daily maximums of the orders that stood for a dose's drug when it was given.
-func (c *overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
+func (c overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
 	for _, o := range record.Tail(c.byDrug[d.name.key], record.LeastReach) {
 		if o.MaxDaily != "" && (o == d.order || d.name.key != "" && o.Time <= d.At && o.Current(d.At)) {
 			limits = append(limits, orderedMaximum(o.MaxDaily))
@@ -173,7 +213,7 @@ func (c *overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
 }
 
 // dayUpTo gives how much counts towards a daily maximum in the short day that ends with a dose, and the last of those doses.
-func (c *overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
+func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
 	doses := c.dosesOf(d.name)
 	last, counted := slices.BinarySearchFunc(doses, d, byGiving)
 	if !counted {
@@ -188,7 +228,7 @@ func (c *overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
 }
 
 // runningTotal gives, for each of a drug's doses and for their end, the sum of the earlier ones that count towards a maximum.
-func (c *overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
+func (c overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
 	key := totalKey{strings.Join(slices.Concat(drug.counted, drug.measured()), "+"), daily.row, daily.route, daily.most.unit}
 	if total, known := c.totals[key]; known {
 		return total
@@ -200,7 +240,7 @@ func (c *overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
 		if _, known := counts[manner]; !known {
 			counts[manner] = d.isOnly(drug) && c.table.countsTowards(daily, d)
 		}
-		if given := c.read(d.asOrdered().Dose); counts[manner] && given.comparableTo(daily.most) {
+		if given := c.readAt(d); counts[manner] && given.comparableTo(daily.most) {
 			sum += given.value
 		}
 		total = append(total, sum)

@@ -106,7 +106,7 @@ func TestDosesThatAddUpToOverADailyMaximumAreAHazard(t *testing.T) {
 func TestAWeightShowsAnEarlierDoseToHaveBeenAnOverdose(t *testing.T) {
 	w := wardWithMaximums(t)
 	w.write("drug_dose", `{"drug":"morphine","dose":"4 mg"}`)
-	for _, step := range []struct{ kg, want string }{{"20", ""}, {"19", ""}, {"10", "overdose"}} {
+	for _, step := range []struct{ kg, want string }{{"10", "overdose"}, {"20", "overdose"}} {
 		w.wait(time.Minute)
 		w.write("vitals", `{"weight":%s}`, step.kg)
 		w.expect(step.kg+" kg", w.alerts(), step.want)
@@ -129,4 +129,41 @@ func TestAnInfusionIsHeldToADailyMaximum(t *testing.T) {
 	w.warns("This makes 480 mg in 24 hours", "drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
 	w.write("drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
 	w.expect("turned up", w.alerts(), "overdose")
+}
+
+func TestADoseIsHeldToTheWeightOfItsTime(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("vitals", `{"weight":25}`)
+	order := w.write("drug_order", `{"drug":"morphine","dose":"0.2 mg/kg","every_h":6}`)
+	for range 3 {
+		w.write("drug_dose", `{"order":%q,"dose":"5 mg"}`, order)
+		w.wait(6 * time.Hour)
+	}
+	w.write("vitals", `{"weight":18}`)
+	w.expect("once an estimate gives way to the scales", w.alerts(), "")
+	w.write("drug_dose", `{"order":%q,"dose":"5 mg"}`, order)
+	w.expect("the same amount after that", w.alerts(), "overdose")
+
+	w = wardWithMaximums(t)
+	w.write("vitals", `{"weight":3}`)
+	order = w.write("drug_order", `{"drug":"morphine","dose":"0.6 mg","every_h":6}`)
+	w.write("vitals", `{"weight":2.7}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.expect("a newborn who has lost a tenth", w.alerts(), "")
+}
+
+func TestAnOrdersReasonStillCoversItsDosesAfterANewWeightOrACorrection(t *testing.T) {
+	for _, dose := range []string{"0.4 mg/kg", "8 mg"} {
+		w := wardWithMaximums(t)
+		w.write("vitals", `{"weight":20}`)
+		order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":%q,"every_h":6}`, dose)
+		for _, kg := range []float64{20, 19.5, 19} {
+			w.write("vitals", `{"weight":%v}`, kg)
+			w.write("drug_dose", `{"order":%q,"dose":"8 mg"}`, order)
+			w.wait(6 * time.Hour)
+		}
+		w.expect(dose+" at lower weights", w.alerts(), "")
+		w.write("correction", `{"target":%q}`, order)
+		w.expect(dose+" once the order is corrected", w.alerts(), "")
+	}
 }

@@ -28,14 +28,22 @@ type Answers []Answer
 // AnswersIn gives the answers of those records that stand. A danger that has no reason was not answered.
 func AnswersIn(records ...*record.Record) (all Answers) {
 	for _, r := range records {
-		if !r.Stands() || !bytes.Contains(r.Body, []byte(Field)) {
-			continue
+		if r.Stands() {
+			all = append(all, AnswersOnceIn(r)...)
 		}
-		for _, item := range record.Head(r.Get(Field).Array(), record.LeastReach) {
-			a := Answer{item.Get("code").Str, Level(item.Get("level").Str), item.Get("cause").Str, strings.TrimSpace(item.Get("answer").Str), r}
-			if a.Level != LevelDanger || a.Text != "" {
-				all = append(all, a)
-			}
+	}
+	return all
+}
+
+// AnswersOnceIn gives a record's answers, even if it has been struck since.
+func AnswersOnceIn(r *record.Record) (all Answers) {
+	if !bytes.Contains(r.Body, []byte(Field)) {
+		return nil
+	}
+	for _, item := range record.Head(r.Get(Field).Array(), record.LeastReach) {
+		a := Answer{item.Get("code").Str, Level(item.Get("level").Str), item.Get("cause").Str, strings.TrimSpace(item.Get("answer").Str), r}
+		if a.Level != LevelDanger || a.Text != "" {
+			all = append(all, a)
 		}
 	}
 	return all

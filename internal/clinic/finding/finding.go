@@ -70,6 +70,12 @@ func (f Finding) Because(parts ...string) Finding {
 // Cause joins the parts of a cause. A cause begins with the cause of any of its first parts.
 func Cause(parts ...string) string { return strings.Join(parts, "|") + "|" }
 
+// LastPart gives the last of a cause's parts.
+func LastPart(cause string) string {
+	cause = strings.TrimSuffix(cause, "|")
+	return cause[strings.LastIndexByte(cause, '|')+1:]
+}
+
 // Worded gives the same finding in other words.
 func (f Finding) Worded(text phrase.Phrase) Finding {
 	f.Text = text
