@@ -180,7 +180,11 @@ func (c *Chart) RaiseSpareDischarge(in *record.Inbox, say record.Describer) {
 	before := c.Stays[len(c.Stays)-2]
 	discharges := before.Landmarks.Of(record.KindDischarge)
 	accountedFor := len(discharges) < 2 && (len(before.arrivals) > 0 || before == c.Stays[0])
-	if accountedFor || !before.Unconfirmed {
+	// Only an author who knew of both the first discharge and the return can have meant a later one as paperwork.
+	sinceReturn := func(spare *record.Record) bool {
+		return spare != discharges[0] && c.after(spare, last.Arrival) && (!c.knew(spare, last.Arrival) || !c.knew(spare, discharges[0]))
+	}
+	if accountedFor || !before.Unconfirmed && !slices.ContainsFunc(record.Tail(discharges, record.LeastReach), sinceReturn) {
 		return
 	}
 	for _, spare := range record.Tail(discharges, record.LeastReach) {
