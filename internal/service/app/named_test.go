@@ -166,8 +166,8 @@ func passesNoDoseOnASummary(t *testing.T, bySite bool) {
 		if bySite {
 			w.do(func(srv *server.Server) { must(0, srv.Set(roster.SettingDrugs, "morphine | 10 mg | 40 mg/day\n")) })
 		}
-		for _, hours := range []time.Duration{20, 15, 10, 5} {
-			at := w.bea.siteNow() - (hours * time.Hour).Milliseconds()
+		for _, hours := range []int64{20, 15, 10, 5} {
+			at := w.bea.siteNow() - hours*time.Hour.Milliseconds()
 			w.write(patient("B-3"), "drug_dose", fmt.Sprintf(`{"drug":"morphine","dose":"10 mg","route":"IV","at":%d}`, at))
 		}
 		useAll(time.Minute, w.amal, w.bea, chen)
