@@ -88,7 +88,8 @@ func (h *hearing) shareVerdict(entity event.Entity, v verdict) (former []event.E
 		}
 		former = append(former, h.uses[member].Family...)
 		if delete(h.uses, member); len(v.Charts) > 0 {
-			h.uses[member] = verdict{Use: Use{Charts: []event.Entity{member}, Wards: v.Wards, Unsettled: true, Dormant: v.Dormant, Gathering: v.Gathering}}
+			part := Use{Charts: []event.Entity{member}, Wards: v.Wards, Unsettled: v.Unsettled, Dormant: v.Dormant, Gathering: v.Gathering}
+			h.uses[member] = verdict{Use: part, shared: true}
 		}
 	}
 	return former

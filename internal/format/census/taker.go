@@ -124,7 +124,8 @@ type Taker struct {
 // A verdict is the use of an entity, and the charts that were read to decide it.
 type verdict struct {
 	Use
-	read []event.Entity
+	read   []event.Entity
+	shared bool // it is a part of its family's, so any entry has the family judged again
 }
 
 type chain struct {
@@ -176,7 +177,7 @@ func (t *Taker) Take(round Round, secret trust.Secret) (*List, error) {
 func (t *Taker) extend(e *event.Entry, stirred map[event.Entity]bool) {
 	for _, entity := range e.Entities {
 		c := t.chains[entity]
-		if c == nil || !t.care.Routine(e.Kind) || t.uses[entity].Unsettled || t.tied(entity) {
+		if c == nil || !t.care.Routine(e.Kind) || t.uses[entity].Unsettled || t.uses[entity].shared || t.tied(entity) {
 			stirred[entity] = true
 		}
 		if c != nil {
