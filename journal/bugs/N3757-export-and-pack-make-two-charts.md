@@ -8,4 +8,4 @@
 
 **Tests.** `TestAPatientWhoComesInAnExportAndInAReferralHasOneChart`, and `imported_test.go` in `service/referral`.
 
-**Cost.** The patient stays in the ward that the export gives. If the pack comes first, an open task, and an allergy that a registration lists, are shown twice. No dose or order counts twice.
+**Cost.** The patient stays in the ward that the export gives. If the pack comes first, an open task, and an allergy that a registration lists, are shown twice. No dose counts twice. An order that was continued before the import is open twice, with an alert, and the chart can have needless alerts of lateness and identity, as before. So import first.

@@ -6,8 +6,9 @@
 
 **Cause.** The report looks for a `referral` record. The app's Refer writes one, but `refer`, `evacuate` and the API's referrals only read the chart.
 
-**Fix.** They write it too, once the file is made, unless the same letter is there with no care since. They do not wait for it to be safe.
+**Fix.** They write it too, once the file is made, unless a referral is there with no care since. They do not wait for it to be safe.
+At first it was an ordinary referral, and a tester found that a pack's letter then took the place of each patient's own. It is now marked, and no later file takes its letter.
 
-**Test.** `TestAPatientWhomTheServerRefersIsListedUntilDischarged`.
+**Tests.** `TestAPatientWhomTheServerRefersIsListedUntilDischarged` and `TestAPacksLetterReplacesNoPatientsOwn`.
 
 **Cost.** A mirror, a closed mission, and a blank server that no phone has reached take no write. They still give the file. A pack that is made as a precaution lists each patient until their next care.

@@ -6,4 +6,7 @@
 
 **Cause.** With a server, a chart names a silent phone only while one of its orders waits for that phone.
 
+**Tried.** Naming the phone whenever the form would warn. That ends the find, but every chart of the ward then says so for 4 hours after a flat battery, even that of a patient who has left.
+Three tests demand otherwise, among them `TestAPhoneThatStaysOffCastsNoDoubtOnLaterDoses`. A fix must choose between the two.
+
 **Test.** `TestAChartWithNoOrderIsNotCompleteWhileAPhoneOfItsWardIsSilent` is expected to fail.

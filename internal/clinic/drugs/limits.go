@@ -136,6 +136,7 @@ func (l *List) dosesOf(drug *name) []*dose {
 }
 
 // checkRate compares what an infusion gives in a day at a rate with those of some limits that are for a day, and in its unit.
+// That leaves out further bags and other doses, so a rate that passes is still noted as unchecked.
 func checkRate(limits []limit, o *order, rate string, kg float64) (found finding.List) {
 	given, ordered := o.infusedInADay(rate, kg), o.infusedInADay(o.Rate, kg)
 	for _, l := range limits {
@@ -143,7 +144,7 @@ func checkRate(limits []limit, o *order, rate string, kg float64) (found finding
 			found = append(found, l.check(given, kg).Because(l.cause(kg), answeredFor(given, ordered).String()))
 		}
 	}
-	if len(limits) > 0 && len(found) == 0 {
+	if len(limits) > 0 && len(finding.Of(found...)) == 0 {
 		return finding.List{finding.Note(phrase.Say("limit.infusion"))}
 	}
 	return found

@@ -71,10 +71,10 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 	}
 }
 
-// mayLackOrderOf reports whether the holder has dropped a dose's order, and with it any reason that was given there.
+// mayLackOrderOf reports whether the holder may have dropped a dose's order, and with it any reason that was given there.
+// A phone's summary of another ward's chart keeps the last dose of an order that has ended, and not the order.
 func (l *List) mayLackOrderOf(d *dose) bool {
-	site := l.chart.Site
-	return d.Order != event.ID{} && d.order == nil && site.MayLack != nil && slices.ContainsFunc(l.chart.Chains, site.MayLack)
+	return d.Order != event.ID{} && d.order == nil && l.chart.Site.MayLack != nil
 }
 
 // answered reports whether a reason was given for passing a maximum of the same sort, at whatever weight.

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
 
@@ -120,8 +123,8 @@ func TestAWeightShowsAnEarlierDoseToHaveBeenAnOverdose(t *testing.T) {
 
 func TestAnInfusionIsHeldToADailyMaximum(t *testing.T) {
 	w := wardWithMaximums(t)
-	w.finds("", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
-	w.finds("note limit.unchecked", "drug_order", `{"drug":"paracetamol","dose":"1 g","rate":"4 g/h"}`)
+	w.finds("note limit.infusion", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
+	w.finds("note limit.infusion, note limit.unchecked", "drug_order", `{"drug":"paracetamol","dose":"1 g","rate":"4 g/h"}`)
 	w.warns("This makes 120 mg in 24 hours", "drug_order", `{"drug":"morphine","rate":"5 mg/h"}`)
 	order := w.write("drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
 	w.write("drug_dose", `{"order":%q}`, order)
@@ -165,5 +168,23 @@ func TestAnOrdersReasonStillCoversItsDosesAfterANewWeightOrACorrection(t *testin
 		w.expect(dose+" at lower weights", w.alerts(), "")
 		w.write("correction", `{"target":%q}`, order)
 		w.expect(dose+" once the order is corrected", w.alerts(), "")
+	}
+}
+
+func TestASummaryThatHasDroppedAnOrderRaisesNoHazardForItsDose(t *testing.T) {
+	w := wardWithMaximums(t)
+	order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+	w.write("drug_dose", `{"order":%q,"drug":"morphine","dose":"15 mg"}`, order)
+	w.write("drug_order", `{"stop":%q}`, order)
+	var kept []event.Entry
+	for i, keep := range (clinic.Care{}).Keep(clinictest.Entity("P"), w.Entries, 0) {
+		if keep {
+			kept = append(kept, w.Entries[i])
+		}
+	}
+	phone := clinic.Site{Drugs: w.table, MayLack: func(event.Entity) bool { return false }, Read: func(event.Entity) ([]event.Entry, error) { return kept, nil }}
+	p, err := phone.Patient("P")
+	if err != nil || len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
+		t.Errorf("the summary is %+v (%v)", p, err)
 	}
 }

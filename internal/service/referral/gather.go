@@ -143,11 +143,14 @@ func (g *gatherer) lacksIf(holds bool, reason string) {
 	}
 }
 
-// LetterOf gives the last referral that was recorded in a patient's latest stay, or the zero Letter.
+// fieldOneFile marks a Note. Its letter was for one file, and no later one takes it up.
+const fieldOneFile = "one_file"
+
+// LetterOf gives the last referral that staff recorded in a patient's latest stay, or the zero Letter.
 func LetterOf(p *clinic.Patient) Letter { return letterIn(p.LastStay.Records) }
 
 func letterIn(records record.History) Letter {
-	r := records.Of(record.KindReferral).Last()
+	r := slices.DeleteFunc(records.Of(record.KindReferral), func(r *record.Record) bool { return r.Field(fieldOneFile) == "true" }).Last()
 	if r == nil {
 		return Letter{}
 	}
@@ -155,16 +158,19 @@ func letterIn(records record.History) Letter {
 }
 
 // Note gives the record that says on the sender's own chart that a patient in care has been referred, as the app's form does.
-// It is not wanted if the same letter is there, with no care since. Its key is the same until the chart has another record.
+// It is not wanted if a referral is there, with no care since. Its key is the same until the chart has another record.
 func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted bool) {
 	last := p.LastStay.Records.Of(record.KindReferral).Last()
-	caredFor := func(r *record.Record) bool { return stays.ShowsPresence(r) && r.CareTime() > last.CareTime() }
-	if p.Discharged != "" || last != nil && LetterOf(p) == cover.Letter && !slices.ContainsFunc(p.LastStay.Records, caredFor) {
+	caredFor := func(r *record.Record) bool {
+		return stays.ShowsPresence(r) && r.CareTime() > last.CareTime()+record.CloseCare.Milliseconds()
+	}
+	if p.Discharged != "" || last != nil && !slices.ContainsFunc(p.LastStay.Records, caredFor) {
 		return "", event.Write{}, false
 	}
 	l := cover.Letter
 	body := bodyOf(fields{
 		"to": l.To, "reason": l.Reason, "transport": l.Transport, "contact": l.Contact, "contact_there": l.ContactThere, "by": cover.Sender, "stay": p.Stay,
+		fieldOneFile: true,
 	})
 	w := event.Write{Entities: []event.Entity{{Type: record.PatientType, Key: cover.Wristband}}, Kind: record.KindReferral, Body: body}
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "referred %q %d %s", cover.Wristband, p.Records, body))), w, true

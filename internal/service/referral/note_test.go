@@ -1,0 +1,22 @@
+package referral
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPacksLetterReplacesNoPatientsOwn(t *testing.T) {
+	h := newHospital(t, "Ridgeback")
+	h.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A"}`)
+	h.Write(1, "P", "referral", `{"to":"City","reason":"CT"}`)
+	pack := Cover{Wristband: "P", Letter: Letter{To: "Harbour", Reason: "shelling"}}
+	_, _, wanted := Note(h.chart("P"), pack)
+	h.expect("a note while the referral stands", wanted, false)
+
+	h.Now = h.Now.Add(time.Hour)
+	h.Write(1, "P", "vitals", `{"pulse":80}`)
+	_, note, wanted := Note(h.chart("P"), pack)
+	h.expect("a note after more care", wanted, true)
+	h.Write(0, "P", note.Kind, "%s", note.Body)
+	h.expect("the next file's letter", h.refer("P").Cover.Letter, Letter{To: "City", Reason: "CT"})
+}
