@@ -7,6 +7,7 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
@@ -187,4 +188,14 @@ func TestASummaryThatHasDroppedAnOrderRaisesNoHazardForItsDose(t *testing.T) {
 	if err != nil || len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
 		t.Errorf("the summary is %+v (%v)", p, err)
 	}
+}
+
+func TestAnInfusionAndOtherDosesAreAddedUp(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("drug_dose", `{"order":%q}`, w.write("drug_order", `{"drug":"morphine","rate":"4 mg/h"}`))
+	for range 4 {
+		w.wait(5 * time.Hour)
+		w.write("drug_dose", `{"drug":"morphine","dose":"10 mg","order":"none"}`)
+	}
+	knownbug.Expect(t, "N4209", strings.Contains(w.alerts(), "overdose"), "120 mg in 20 hours gives the alerts %q", w.alerts())
 }
