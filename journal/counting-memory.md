@@ -25,7 +25,7 @@ To go by the machine's memory would spare a large machine the cost, but a proces
 
 **The snapshot** is kept as canonical bytes, and a chart is decoded when it is lent. That took it from 115 to 57. The other way was to read each chart twice, and sign each section as it filled. That helps only the server that makes it, and doubles a job that is already slow.
 
-With both, the rebuild after a 45 s outage went from 806 to 654, and the first server from 744 to about 400.
+With both, the rebuild after a 45 s outage went from 806 to 654, and to 650 with all the other changes. It took 76 s before and after. The first server went from 744 to about 400.
 
 **Names.** To make each table of names cheaper would gain a factor of two. To end a term at 80,000 charts bounds every one of them at once: the page, the volume, the counts and the term's own.
 It cannot help a history that an earlier release took. Those pages are weighed by their tables of contents, worked on one at a time, and counted one by one.
@@ -45,6 +45,8 @@ So a reader asks for room twice: for the entries before it reads them, and for t
 | 1.9 million names: first server, and replacement | 1,451, and killed | 335 and 388 |
 | 9.6 million | | 671 and 494 |
 | One million names of 240 random bytes | | 678 and 673 |
+| 1.9 million that 0.8.0 had taken: the replacement, and while it writes an archive | | 823 and 980 |
+| 20,000 merges in a chain, and 50,000 transfusions of one patient | 667 and 660, on 0.8.0 | 667 and 666 |
 | 640,000 patients in care, in a FHIR export | over 2,500 | 762 |
 | The end of a chart of 200,000 orders | 805 | 332 |
 | Four reports of 200,000 patients | 1,900, on 0.8.0 | 689, with two told to try again |
@@ -54,11 +56,13 @@ So a reader asks for room twice: for the entries before it reads them, and for t
 
 - The rows looked like the only thing that was quadratic in a donation. The list of charts in use was too, but no script had connected an app.
 - Exports said that their memory does not grow with the history. It grew with the charts of one page.
+- Bounding the charts that an archive sums up was not enough, since each sum kept an entry ([N4104](bugs/N4104-each-fingerprint-keeps-an-entry.md)).
 - A replacement of an old, crowded history peaked in the scrub, and not in the rebuild ([N4102](bugs/N4102-scrubs-pile-up.md)).
 
 ## What is left
 
 - There is still no single budget. The API's lanes, the jobs and the links each have a bound, and if all were full at once they would pass 1 GiB.
 - Each chart takes 12 bytes for each volume that names it, and each patient in care about 500. So a million patients in care would fill a small server.
+- The pages of earlier releases are not made smaller. With 3.2 million names in them, a replacement took 948, and 1,141 during an export, before the last two changes.
 - [N4100](bugs/N4100-each-recipient-reads-the-whole-donation.md) and [N4103](bugs/N4103-checking-an-archive-keeps-every-chart.md).
 - Two more drills were starved of processor time. In both, the first server died before its first snapshot had reached the phones, and the rebuild then crawled. They stayed under 660, but show nothing else.

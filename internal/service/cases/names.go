@@ -58,13 +58,13 @@ func (to items) addName(c clinic.Case) {
 	if len(c.Stays) > 0 {
 		binary.BigEndian.PutUint64(rank[1:], uint64(max(c.Stays[len(c.Stays)-1].Arrived, 0)))
 	}
-	text := identity.SearchText(c.Keys, c.Name, c.Alias)
+	item := append(rank, identity.SearchText(c.Keys, c.Name, c.Alias)...)
 	for _, naming := range c.Namings {
 		if naming.Name != c.Name || naming.Alias != c.Alias {
-			text += " " + identity.SearchText(nil, naming.Name, naming.Alias)
+			item = append(append(item, ' '), identity.SearchText(nil, naming.Name, naming.Alias)...)
 		}
 	}
-	to[namePrefix+c.Key] = append(rank, text...)
+	to[namePrefix+c.Key] = item
 }
 
 // Find gives the patients, of all who have ever come, whose names, alias and wristbands have every word of some text.
