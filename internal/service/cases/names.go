@@ -58,7 +58,7 @@ func (to items) addName(c clinic.Case) {
 	if len(c.Stays) > 0 {
 		binary.BigEndian.PutUint64(rank[1:], uint64(max(c.Stays[len(c.Stays)-1].Arrived, 0)))
 	}
-	item := append(rank, identity.SearchText(c.Keys, c.Name, c.Alias)...)
+	item := slices.Concat(rank, []byte(identity.SearchText(c.Keys, c.Name, c.Alias)))
 	for _, naming := range c.Namings {
 		if naming.Name != c.Name || naming.Alias != c.Alias {
 			item = append(append(item, ' '), identity.SearchText(nil, naming.Name, naming.Alias)...)
