@@ -15,3 +15,4 @@ An export that needs a scratch file puts it in the system's temporary folder if 
 **Tests.** `TestABodyThatStallsIsCutOffAndAskedForAgain` and `TestAServerWhoseDiskIsFullAnswersAndLogsReadsAndTakesNoChange`.
 
 **Cost.** A server stops taking writes 16 MiB sooner, and needs 4 MiB freed to go on. Reads are still refused if another program takes the freed room, or if over 4 GiB are taken within a second.
+After a restart it has heard no phone, so it refuses older tokens, as any restarted server does. A tester found that the refusal asked for a phone, which could not help. It now asks for room or a new token.

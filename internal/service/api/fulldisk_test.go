@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/service/control"
 	"lifeboat/internal/storage/folder"
 	"lifeboat/internal/storage/store"
+	"lifeboat/internal/storage/token"
 )
 
 // A fillingDisk has no room once it is full, but for what the server frees of its reserve.
@@ -86,4 +87,18 @@ func TestAServerWhoseDiskIsFullAnswersAndLogsReadsAndTakesNoChange(t *testing.T)
 	}
 	full.Store(false)
 	s.eventually(func() string { return write("latex") })
+}
+
+func TestAFullServerThatRestartsDoesNotAskForAPhoneThatItWouldNotTake(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, server.Config{})
+	older := s.secrets[token.Operator]
+	s.stop()
+	check(folder.ReserveOfServer(s.cfg.Dir).Fill(0)) // as if it had been spent
+	s.cfg.DiskSpace = func(string) (free, total uint64) { return 0, 1 << 20 }
+	s.serve()
+	s.secrets[token.Operator] = older
+	s.eventually(func() string {
+		return mismatch(s.do(request{path: v1 + "board?partial"}), http.StatusServiceUnavailable, fields{"error": "make room on its disk"})
+	})
 }

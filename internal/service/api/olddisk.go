@@ -15,6 +15,9 @@ import (
 var errNoPhoneYet = errors.New("no phone has reached this server since it started, so it cannot tell whether that token has been revoked; " +
 	"open the app on a phone, or use a new token, or sign in again with the kit")
 
+var errNoPhoneWhileFull = errors.New("this server has taken no phone since it started, because it cannot write, so it cannot tell whether that token " +
+	"has been revoked; make room on its disk, or use a new token, or the command line")
+
 // predatesThisRun reports whether a request's token may be older than this run of the server.
 func (a *api) predatesThisRun(r *http.Request) bool {
 	file, err := a.tokens.Find(a.tokens.Behind(token.Presented(r)))
@@ -33,6 +36,8 @@ func (a *api) awaitPhone(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case behind && a.host.Role().DiskError != "":
+		return reply.With(http.StatusServiceUnavailable, errNoPhoneWhileFull)
 	case behind:
 		return reply.With(http.StatusServiceUnavailable, errNoPhoneYet)
 	}
