@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/clinictest"
+	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
 
@@ -106,7 +110,7 @@ func TestDosesThatAddUpToOverADailyMaximumAreAHazard(t *testing.T) {
 func TestAWeightShowsAnEarlierDoseToHaveBeenAnOverdose(t *testing.T) {
 	w := wardWithMaximums(t)
 	w.write("drug_dose", `{"drug":"morphine","dose":"4 mg"}`)
-	for _, step := range []struct{ kg, want string }{{"20", ""}, {"19", ""}, {"10", "overdose"}} {
+	for _, step := range []struct{ kg, want string }{{"10", "overdose"}, {"20", "overdose"}} {
 		w.wait(time.Minute)
 		w.write("vitals", `{"weight":%s}`, step.kg)
 		w.expect(step.kg+" kg", w.alerts(), step.want)
@@ -120,8 +124,8 @@ func TestAWeightShowsAnEarlierDoseToHaveBeenAnOverdose(t *testing.T) {
 
 func TestAnInfusionIsHeldToADailyMaximum(t *testing.T) {
 	w := wardWithMaximums(t)
-	w.finds("", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
-	w.finds("note limit.unchecked", "drug_order", `{"drug":"paracetamol","dose":"1 g","rate":"4 g/h"}`)
+	w.finds("note limit.infusion", "drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
+	w.finds("note limit.infusion, note limit.unchecked", "drug_order", `{"drug":"paracetamol","dose":"1 g","rate":"4 g/h"}`)
 	w.warns("This makes 120 mg in 24 hours", "drug_order", `{"drug":"morphine","rate":"5 mg/h"}`)
 	order := w.write("drug_order", `{"drug":"morphine","rate":"2 mg/h"}`)
 	w.write("drug_dose", `{"order":%q}`, order)
@@ -129,4 +133,69 @@ func TestAnInfusionIsHeldToADailyMaximum(t *testing.T) {
 	w.warns("This makes 480 mg in 24 hours", "drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
 	w.write("drug_dose", `{"order":%q,"rate":"20 mg/h"}`, order)
 	w.expect("turned up", w.alerts(), "overdose")
+}
+
+func TestADoseIsHeldToTheWeightOfItsTime(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("vitals", `{"weight":25}`)
+	order := w.write("drug_order", `{"drug":"morphine","dose":"0.2 mg/kg","every_h":6}`)
+	for range 3 {
+		w.write("drug_dose", `{"order":%q,"dose":"5 mg"}`, order)
+		w.wait(6 * time.Hour)
+	}
+	w.write("vitals", `{"weight":18}`)
+	w.expect("once an estimate gives way to the scales", w.alerts(), "")
+	w.write("drug_dose", `{"order":%q,"dose":"5 mg"}`, order)
+	w.expect("the same amount after that", w.alerts(), "overdose")
+
+	w = wardWithMaximums(t)
+	w.write("vitals", `{"weight":3}`)
+	order = w.write("drug_order", `{"drug":"morphine","dose":"0.6 mg","every_h":6}`)
+	w.write("vitals", `{"weight":2.7}`)
+	w.write("drug_dose", `{"order":%q}`, order)
+	w.expect("a newborn who has lost a tenth", w.alerts(), "")
+}
+
+func TestAnOrdersReasonStillCoversItsDosesAfterANewWeightOrACorrection(t *testing.T) {
+	for _, dose := range []string{"0.4 mg/kg", "8 mg"} {
+		w := wardWithMaximums(t)
+		w.write("vitals", `{"weight":20}`)
+		order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":%q,"every_h":6}`, dose)
+		for _, kg := range []float64{20, 19.5, 19} {
+			w.write("vitals", `{"weight":%v}`, kg)
+			w.write("drug_dose", `{"order":%q,"dose":"8 mg"}`, order)
+			w.wait(6 * time.Hour)
+		}
+		w.expect(dose+" at lower weights", w.alerts(), "")
+		w.write("correction", `{"target":%q}`, order)
+		w.expect(dose+" once the order is corrected", w.alerts(), "")
+	}
+}
+
+func TestASummaryThatHasDroppedAnOrderRaisesNoHazardForItsDose(t *testing.T) {
+	w := wardWithMaximums(t)
+	order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+	w.write("drug_dose", `{"order":%q,"drug":"morphine","dose":"15 mg"}`, order)
+	w.write("drug_order", `{"stop":%q}`, order)
+	var kept []event.Entry
+	for i, keep := range (clinic.Care{}).Keep(clinictest.Entity("P"), w.Entries, 0) {
+		if keep {
+			kept = append(kept, w.Entries[i])
+		}
+	}
+	phone := clinic.Site{Drugs: w.table, MayLack: func(event.Entity) bool { return false }, Read: func(event.Entity) ([]event.Entry, error) { return kept, nil }}
+	p, err := phone.Patient("P")
+	if err != nil || len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
+		t.Errorf("the summary is %+v (%v)", p, err)
+	}
+}
+
+func TestAnInfusionAndOtherDosesAreAddedUp(t *testing.T) {
+	w := wardWithMaximums(t)
+	w.write("drug_dose", `{"order":%q}`, w.write("drug_order", `{"drug":"morphine","rate":"4 mg/h"}`))
+	for range 4 {
+		w.wait(5 * time.Hour)
+		w.write("drug_dose", `{"drug":"morphine","dose":"10 mg","order":"none"}`)
+	}
+	knownbug.Expect(t, "N4209", strings.Contains(w.alerts(), "overdose"), "120 mg in 20 hours gives the alerts %q", w.alerts())
 }

@@ -69,8 +69,19 @@ func TestAnImportThatStopsBeforeARescuesUnsentWritesSaysThatItLacksThem(t *testi
 	}
 	s.await(v1+"status", fields{"events": "2048"})
 	s.expectFormerGaps("after it stopped", true)
+	expectDoubt := func(when string, want bool) {
+		t.Helper()
+		check(s.api.do(t.Context(), func(core *server.Server) {
+			if after := core.Roster().AfterFormerGaps(); len(after) > 0 != want || len(core.Roster().Unended().Unsent) > 0 != want {
+				t.Errorf("%s, doses are doubted before %v", when, after)
+			}
+		}))
+	}
+	s.importLines(marked(notesOfATerm(3)...)...)
+	expectDoubt("after an older export of that site", true)
 	s.importLines(lines...)
 	s.expectFormerGaps("after it was run again", false)
+	expectDoubt("after it was run again", false)
 }
 
 func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
@@ -106,6 +117,10 @@ func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
 
 var damagedBy = formerTime + 60_000
 
+func rescuedAsOf(at int64, lines []string) []string {
+	return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
+}
+
 // stampedLater is a note from after the damaged disk was read.
 func stampedLater(term, seq int) string {
 	return strings.ReplaceAll(formerLine(8, term, seq, "note", `{}`, ""), fmt.Sprint(formerTime), fmt.Sprint(damagedBy+1000))
@@ -129,9 +144,9 @@ func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
 	s.importLines(fromDamagedDisk(notesOfATerm(3))...)
-	s.importLines(marked(append(notesOfATerm(2), stampedLater(2, 1))...)...)
+	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(2))...)
 	s.expectFormerGaps("after a shorter export", true)
-	s.importLines(marked(append(notesOfATerm(4), stampedLater(2, 1))...)...)
+	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(4))...)
 	s.expectFormerGaps("after a longer one", false)
 }
 
@@ -139,23 +154,22 @@ func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s, all := newSite(t, 3, server.Config{}), notesOfATerm(5)
-	rescuedAsOf := func(at int64, lines []string) []string {
-		return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
-	}
 	s.importLines(fromDamagedDisk(all[:2])...)
 	s.expectFormerGaps("after the damaged disk's export", true)
 	s.importLines(marked(all[:3]...)...)
 	s.expectFormerGaps("after an older export", true)
 	s.importLines(rescuedAsOf(damagedBy-1, all[:4])...)
 	s.expectFormerGaps("after an older rescue", true)
+	s.importLines(marked(append(all[:4:4], stampedLater(2, 1))...)...)
+	s.expectFormerGaps("after a later export, whose server may not have heard the phones that have the rest", true)
 
 	next := newSite(t, 3, server.Config{})
-	s.await(v1+"status", fields{"events": "4"})
+	s.await(v1+"status", fields{"events": "5"})
 	next.importLines(slices.Collect(strings.Lines(s.do(request{path: v1 + "export?partial"}).Body.String()))...)
 	next.importLines(marked(all[:4]...)...)
 	next.expectFormerGaps("at a third site, after an older export", true)
 
-	s.importLines(rescuedAsOf(damagedBy, all)...)
+	s.importLines(rescuedAsOf(damagedBy, append(all, stampedLater(2, 1)))...)
 	s.expectFormerGaps("after a later rescue", false)
 }
 
