@@ -56,6 +56,7 @@ A turn's 12 kB are counted before packing, and are about 45 posts. On the busier
 | **64 kB** | 64 s | 25 to 36 s | 2.1 s |
 
 Each is one run. The last lost two writes, both under a second old when their phones were destroyed. **So care there is still half a minute late.** It no longer falls further behind.
+The larger turn also tipped `TestCopyingRecoversWhenTheOnlyHubTurnsSlow` from 1.8 s to 2.2. Its cause was older: members that had left a slow hub together all dialled their second hubs together, 137 of them in 2 s. Those dials are now spread out, as at an outage's start.
 Holding notes back from a standby hub would free about a fifth more for members. It was not built: a hub cannot tell a standby from another cell's hub, whose members would then doubt every dose.
 
 **When to hold back notes.** At 9 Mbit/s the channel is only just too narrow. A form waits for its chart's notes, so holding those back early makes it warn.

@@ -50,5 +50,6 @@ func (m *Mesh) leaveSlowHub(l *link) {
 	for _, c := range k.candidates {
 		c.failures, c.restUntil, c.freshUntil = 0, 0, 0
 	}
+	k.shortSince = m.now // or all would dial their second hubs together, once the gap after the first had passed
 	k.handshakes, k.turnAt = 0, m.now+m.spread(m.perPhone(greetingPerPhone))
 }
