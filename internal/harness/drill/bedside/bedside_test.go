@@ -29,12 +29,19 @@ type site struct {
 
 type fake struct {
 	closed, doubts, unlisted bool
+	visitor                  bool // it is of another ward
 	records                  map[event.ID]bool
 	filed                    map[event.ID]float64
 }
 
-func (*fake) Ward() string   { return "A" }
 func (*fake) Enrolled() bool { return true }
+
+func (f *fake) Ward() string {
+	if f.visitor {
+		return "theatre"
+	}
+	return "A"
+}
 
 func (f *fake) Screen() bedside.Screen {
 	if f.closed {
@@ -77,6 +84,21 @@ func (*site) show(id event.ID, t float64, on ...*fake) {
 	for _, f := range on {
 		f.records[id], f.filed[id] = true, t
 	}
+}
+
+// loseVisitor makes the last phone another ward's, which wrote once about the patient and is gone. The first doubts her doses.
+func (s *site) loseVisitor(kind string, hoursBeforeItsLastWrite float64) func(float64) {
+	const lastWrite = 50
+	visitor := len(s.phones) - 1
+	s.phones[visitor].visitor, s.phones[visitor].closed, s.phones[0].doubts = true, true, true
+	write := func(counter uint32, on event.Entity, due float64, kind string) event.ID {
+		id := event.ID{Phone: 2, Boot: 2, Counter: counter}
+		s.Book.Wrote(workload.Event{Line: 100 + int(counter), Phone: visitor, T: due, Write: event.Write{Entities: []event.Entity{on}, Kind: kind}}, id, nil, true)
+		return id
+	}
+	s.show(write(1, ana, lastWrite-hoursBeforeItsLastWrite*3600, kind), lastWrite, s.phones...)
+	write(2, event.Entity{Type: "patient", Key: "another"}, lastWrite, "vitals")
+	return func(float64) {}
 }
 
 // watch looks once a second for a minute, after calling each with the seconds since the start.
@@ -156,6 +178,22 @@ func TestCareIsReadyOnlyOnceAPlantedFaultHasEnded(t *testing.T) {
 		"doses are doubted while a colleague is away": {3, 0, 0, func(s *site) func(float64) {
 			s.phones[1].doubts, s.phones[2].closed = true, true
 			return func(float64) {}
+		}},
+		"they are doubted for a lost visitor who gave a dose": {3, 0, 0, func(s *site) func(float64) {
+			return s.loseVisitor("drug_dose", 1)
+		}},
+		"for one who recorded surgery in its last four hours": {3, 0, 0, func(s *site) func(float64) {
+			return s.loseVisitor("surgery", 3.9)
+		}},
+		"for one who recorded it before those": {3, never, never, func(s *site) func(float64) {
+			return s.loseVisitor("surgery", 4.1)
+		}},
+		"for one who recorded only vital signs": {3, never, never, func(s *site) func(float64) {
+			return s.loseVisitor("vitals", 1)
+		}},
+		"for one who recorded surgery, and is heard": {3, never, never, func(s *site) func(float64) {
+			defer func() { s.phones[2].closed = false }()
+			return s.loseVisitor("surgery", 1)
 		}},
 		"one phone in a hundred is wrong": {100, 0, 0, func(s *site) func(float64) {
 			return func(float64) { s.phones[1].doubts = true }

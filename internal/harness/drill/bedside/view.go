@@ -14,6 +14,7 @@ type view struct {
 	t       float64
 	inCare  map[string][]logbook.Patient // by ward
 	unheard map[string]bool              // the wards that have a phone which is not heard
+	silent  []int                        // those phones
 }
 
 // survey finds which phones are open, and who is in care.
@@ -27,6 +28,7 @@ func (w *Watch) survey(t float64) *view {
 		}
 		if t < p.heardAt && p.Enrolled() {
 			v.unheard[p.Ward()] = true
+			v.silent = append(v.silent, p.n)
 		}
 	}
 	return v
@@ -147,5 +149,8 @@ func (v *view) mayBeDoubted(ward string, patient event.Entity) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(v.silent, func(phone int) bool {
+		at, attended := v.attended[logbook.Attendance{Phone: phone, Patient: patient}]
+		return attended && v.wrote[phone]-at < attendsForS
+	})
 }

@@ -19,6 +19,8 @@ const (
 	LagS = 3
 	// SlackS is the same for the looser measure, which an app that only syncs every 4 s can meet.
 	SlackS = 8
+	// attendsForS is how long before a phone's last write its other care of a patient still matters, by the clinical rules.
+	attendsForS = 4 * 3600
 	// doubtsAsked is how many patients a phone is asked about at each look, in turn. All at once would starve the apps.
 	doubtsAsked = 6
 	// auditsAtOnce is how many phones' charts are read in full at one look. All at once would stall the apps for seconds.
@@ -61,6 +63,9 @@ type Watch struct {
 	phones  []*watched
 	charts  map[event.Entity]*chart
 	through float64 // the care that was due before this is in charts
+
+	wrote    map[int]float64                // when each phone last did
+	attended map[logbook.Attendance]float64 // when each was last recorded
 
 	mu          sync.Mutex
 	ready, back spell   // of the phones that are right within LagS, and within SlackS
@@ -130,6 +135,7 @@ type Look struct {
 // NewWatch starts to follow some phones, given by number.
 func NewWatch(start Start, phones []Phone) *Watch {
 	w := &Watch{Start: start, charts: map[event.Entity]*chart{}, through: math.Inf(-1), lastOpen: start.T}
+	w.wrote, w.attended = map[int]float64{}, map[logbook.Attendance]float64{}
 	w.ready.since, w.back.since = logbook.Never, logbook.Never
 	for n, p := range phones {
 		heardAt := logbook.Never
@@ -158,6 +164,7 @@ func (w *Watch) takeCare(before float64) {
 			byWard[ward] = append(byWard[ward], care)
 		}
 	}
+	w.Book.NoteActivity(w.through, before, w.wrote, w.attended)
 	w.through = max(w.through, before)
 	for _, p := range w.phones {
 		if p.read != nil { // the others will be read in full

@@ -32,6 +32,32 @@ func (b *Book) CareBetween(from, to float64) (care []Care) {
 	return care
 }
 
+// An Attendance is a phone and a patient on whose chart it has recorded more than an observation.
+type Attendance struct {
+	Phone   int
+	Patient event.Entity
+}
+
+// NoteActivity takes the writes that were due from one time up to another. It raises the time at which each phone last wrote
+// anything, and that of each attendance on a patient who is in care.
+func (b *Book) NoteActivity(from, to float64, wrote map[int]float64, attended map[Attendance]float64) {
+	b.Each(func(boot *Boot) {
+		for i := boot.firstDue(from); i < len(boot.Writes) && boot.Writes[i].Due < to; i++ {
+			w := &boot.Writes[i]
+			raise(wrote, boot.Phone, w.Due)
+			if w.Attends && w.Patient != 0 && !b.Patients[w.Patient-1].Discharged {
+				raise(attended, Attendance{boot.Phone, b.Patients[w.Patient-1].Entity}, w.Due)
+			}
+		}
+	})
+}
+
+func raise[K comparable](times map[K]float64, key K, t float64) {
+	if last, known := times[key]; !known || t > last {
+		times[key] = t
+	}
+}
+
 // firstDue is the place of the boot's first write that was due at some time or later.
 func (b *Boot) firstDue(t float64) int {
 	return sort.Search(len(b.Writes), func(i int) bool { return b.Writes[i].Due >= t })
