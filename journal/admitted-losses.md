@@ -20,3 +20,9 @@ Two known issues were read again, and no new way was found. Each has an attempt 
 
 - [R17](bugs/R17-a-phone-passes-its-budget.md): a full phone keeps its budget only by dropping indexes that a rebuild needs, or by setting aside over a third of its room.
 - [N971](bugs/N970-copies-whose-proofs-were-lost.md): a write that is on three phones is called local. To count a holder's word on the author's signature alone would call a clone's other write copied.
+
+## After these changes
+
+The simulator played 400 fresh schedules from seed 8,410,000, and 300 with pictures from 8,420,000. None broke a promise. The five mutants nearest to the changes were each caught.
+
+On two earlier builds, seed 8,400,022 with pictures failed with a wait. A busy server had been sent a picture's body, and 30 s later its author had no receipt. That was not traced, and the seed no longer shows it.
