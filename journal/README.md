@@ -16,4 +16,4 @@ To start, read these:
 | A raid | [Spreading](spreading.md), [the site was lost](the-site-was-lost.md), [acts that cross](acts-that-cross.md) |
 | Memory | [Counting memory](counting-memory.md), [bounded reads](bounded-reads.md) |
 | Pictures | [A picture follows its record](a-picture-follows-its-record.md), [room for pictures](room-for-pictures.md) |
-| How it is checked | [The simulator](simulator.md), [the drill](drill.md), [the independent check](independent-check.md) |
+| How it is checked | [The simulator](simulator.md), [the drill](drill.md), [the independent check](independent-check.md), [the checks, audited](checks-audited-for-0.9.0.md) |
