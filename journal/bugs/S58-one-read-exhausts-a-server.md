@@ -16,3 +16,5 @@
 
 **Cost.** A chart of over about 130,000 orders or 280,000 doses is now abridged, and says so. Of four reports of 200,000 patients at once, two are told to try again.
 A list reads each held record twice. A large acceptance that fails halfway has accepted its first parts, and says how many. The members of a report's JSON come in another order.
+
+**The tester's script for photos** stops at its set-up, since it wants all 880 held at once. The queue now keeps its last 32 MiB for other records, so that no allergy waits behind photos, and the rest wait on their phone. With 770, and nothing else changed, the server peaks at 191 MiB.
