@@ -24,7 +24,7 @@ func (a *App) awaitedNotes(chains []event.Entity) (caveat phrase.Phrase) {
 }
 
 // hubIsLate reports whether the check has asked a hub that is in reach, and has not had all that it holds. The phone's own
-// records are then no evidence that a wristband or a bed is free.
+// records are then no evidence that a wristband or a bed is free, a bag unused, or a drug safe.
 func (c *check) hubIsLate() bool {
 	f := &c.confirmation
 	return f.InReach && !f.Relayed && !serving(c.host.Status())

@@ -2,6 +2,7 @@ package app
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -80,6 +81,30 @@ func TestNoWristbandOrBedIsTakenToBeFreeWhileTheHubIsLate(t *testing.T) {
 			}
 			if got := w.bea.warningsOfMove("2"); strings.Contains(got, "could not check which beds") != isLate {
 				t.Errorf("the hub is late: %v; a move draws %q", isLate, got)
+			}
+		}
+	})
+}
+
+func TestNoOrderOrBagPassesWhileTheHubIsLate(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		var late atomic.Bool
+		w.shortenBeasLink(func(*wire.Watch) bool { return !late.Load() })
+		w.stockAUnit()
+		w.loseServer()
+		for _, isLate := range []bool{false, true} {
+			late.Store(isLate)
+			if got := w.bea.draws("P-1", "drug_order", `{"drug":"cefazolin","dose":"1 g","route":"IV"}`); strings.Contains(got, "may lack") != isLate {
+				t.Errorf("the hub is late: %v; an order draws %q", isLate, got)
+			}
+			for _, use := range []string{
+				fmt.Sprintf(`"write":{"type":"blood_unit","key":%q,"kind":"blood_handover","body":{"to":"theatre"}}`, usedUnit),
+				`"write":{"type":"blood_unit","key":"unread","kind":"blood_receive","body":{}},"label":{"number":"BAG-777"}`,
+			} {
+				got := english.Each(w.bea.warnings(fmt.Sprintf(`{%s,"now":%d}`, use, w.bea.siteNow())))
+				if strings.Contains(strings.Join(got, " "), "may lack records of this unit") != isLate {
+					t.Errorf("the hub is late: %v; %s draws %q", isLate, use, got)
+				}
 			}
 		}
 	})

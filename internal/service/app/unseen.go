@@ -22,6 +22,8 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 		return notYetHeard
 	case about.Dose != nil && c.restsOnOmittedDoses(about.Dose, who):
 		return onlyBrief
+	case c.hubIsLate():
+		return notAllPosts
 	case serving(engine) || !f.Relayed:
 	case c.serverIsOutOfReach():
 		return notYetHeard
