@@ -143,7 +143,7 @@ func (a *App) liveBoardLacks(engine phone.Status) phrase.Phrase {
 	sentence := phrase.Say("board.live")
 	a.view(func(v *live.View) {
 		for _, topic := range []post.Topic{topics.Ward(a.board.Ward), topics.Patients, topics.Blood} { // the last to be caught up on
-			if v.CatchingUp(topic) {
+			if v.CatchingUp(topic) || v.Behind() {
 				sentence = phrase.Say("board.catchingUp")
 			} else if !v.Covers(topic) {
 				sentence = phrase.Say("board.earlyOutage")

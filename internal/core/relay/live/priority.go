@@ -2,6 +2,7 @@ package live
 
 import (
 	"slices"
+	"time"
 
 	"lifeboat/internal/format/post"
 )
@@ -26,6 +27,8 @@ const (
 	formsFailAfter = formWaits - LongestTurn
 	// Once they are this late, the air is left to each ward's own care.
 	wardsOnlyAfter = 2 * LongestTurn
+	// A member says that it is behind once it has waited this long, which no turn of a hub with air takes.
+	behindAfter = 3 * LongestTurn
 )
 
 func priorityOf(topic post.Topic) priority {
@@ -72,14 +75,25 @@ func (f *feed) noteOnScreen(topics []post.Topic) {
 	}
 }
 
-// siteWideOnScreen gives the site-wide topics that staff have open, such as the blood for a transfusion's check.
-func (s *screens) siteWideOnScreen() (topics []post.Topic) {
-	for _, topic := range s.order[:min(s.urgent, len(s.order))] {
-		if priorityOf(topic) == siteWide {
-			topics = append(topics, topic)
+// siteWideAmong gives each site-wide topic once. On the screens, those are the blood for a unit's check and the requests for a worklist.
+func siteWideAmong(topics []post.Topic) (found []post.Topic) {
+	for _, topic := range topics {
+		if priorityOf(topic) == siteWide && !slices.Contains(found, topic) {
+			found = append(found, topic)
 		}
 	}
-	return topics
+	return found
+}
+
+// Behind reports whether the phone's hub has for some turns had posts that it has not sent, or has left a Watch unanswered.
+// Any list may then lack a colleague's record.
+func (v *View) Behind() bool {
+	if v.hub || v.uplink == nil {
+		return false
+	}
+	w := v.uplink.watch
+	long := func(since time.Duration) bool { return v.time.Running-since > behindAfter }
+	return w.behindSince != 0 && long(w.behindSince) || w.read < w.sent && long(w.waitsSince)
 }
 
 // waitsForWindow is holdsBack for a peer that has something to be sent. It notes since when that has been due.

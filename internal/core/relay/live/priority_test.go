@@ -169,4 +169,26 @@ func TestAMemberTellsItsHubOfAnOpenUnitAndWaitsForEachTopicThatMayBeHeldBack(t *
 	if b.pass(time.Millisecond); !slices.Equal(last.OnScreen, sub.Urgent) {
 		t.Errorf("it says that %v is open", last.OnScreen)
 	}
+	requests := post.NewTopic(post.Site, "requests")
+	sub.Urgent, sub.Topics = nil, append(sub.Topics, requests)
+	b.Subscribe(sub)
+	if b.pass(time.Millisecond); !slices.Equal(last.OnScreen, []post.Topic{requests}) {
+		t.Errorf("with a worklist, it says that %v is open", last.OnScreen)
+	}
+	for _, current := range []bool{true, false, true} {
+		for range 5 {
+			if err := b.Receive(hub, &wire.Posts{Read: last.Number, Current: current}); err != nil {
+				t.Fatal(err)
+			}
+			b.pass(time.Second)
+		}
+		if b.Behind() == current {
+			t.Errorf("its hub has sent it all: %v; it is behind: %v", current, b.Behind())
+		}
+	}
+	b.Renew()
+	b.pass(time.Millisecond)
+	if b.pass(behindAfter + time.Second); !b.Behind() {
+		t.Error("it is not behind, though its Watch is unanswered")
+	}
 }

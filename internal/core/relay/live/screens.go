@@ -13,6 +13,7 @@ type screens struct {
 	order    []post.Topic // the most pressing first
 	urgent   int          // so many of them are on the screen now
 	atServer []post.Topic // those that a server is asked for
+	siteWide []post.Topic // the site-wide ones among those, which a hub is told not to hold back
 	topics   map[post.Topic]bool
 	phones   []event.PhoneID
 	version  int // it rises with each change of the above
@@ -45,6 +46,7 @@ func (v *View) Subscribe(sub Subscription) {
 	}
 	s.urgent, s.phones = len(sub.Urgent), sub.Phones[:min(len(sub.Phones), wire.MaxHeard)]
 	s.atServer = slices.DeleteFunc(slices.Concat(sub.Urgent, sub.Topics), func(topic post.Topic) bool { return !s.topics[topic] })
+	s.siteWide = siteWideAmong(s.atServer)
 	s.version++
 	v.shown.keepTo(s.topics)
 }

@@ -34,6 +34,7 @@ type watch struct {
 
 	waitsSince  time.Duration // by Time.Running, since when an answer has been due
 	currentAt   time.Duration // likewise, when the peer last had nothing more to send
+	behindSince time.Duration // likewise, since when each batch has said that more waits; zero if the last did not
 	overdue     bool
 	renewAt     time.Duration
 	putOff      bool // that time has been moved once
@@ -170,7 +171,7 @@ func (v *View) renewWatch(p *peer, stagger time.Duration) {
 // opensSiteWide reports whether staff have opened a site-wide topic, and the hub may be holding that back.
 func (v *View) opensSiteWide(w *watch) bool {
 	isNew := func(topic post.Topic) bool { return !slices.Contains(w.onScreen, topic) }
-	return !v.hub && slices.ContainsFunc(v.screens.siteWideOnScreen(), isNew)
+	return !v.hub && slices.ContainsFunc(v.screens.siteWide, isNew)
 }
 
 // describeChanges puts in the next Watch how the screens' wishes differ from the subscription.
@@ -223,7 +224,7 @@ func (v *View) sendWatch(p *peer, message *wire.Watch) {
 		}
 		p.feed.owesHeard, p.feed.owesAnswer = v.author.done, v.author.done
 	}
-	w.onScreen = v.screens.siteWideOnScreen()
+	w.onScreen = v.screens.siteWide
 	message.OnScreen, message.Hurry = w.onScreen, v.time.Now < v.hurryUntil
 	message.Number, message.Clock, message.All, message.Serverless = w.sent, v.clock.Milliseconds(), v.hub, v.serverless
 	v.cfg.Send(p.Link, message)
@@ -273,7 +274,9 @@ func (v *View) takeAnswer(p *peer, batch *wire.Posts, news *wire.PostsNews) {
 		w.read, w.waitsSince = batch.Read, v.time.Running
 	}
 	if batch.Current {
-		w.current, w.currentAt = batch.Read, v.time.Running
+		w.current, w.currentAt, w.behindSince = batch.Read, v.time.Running, 0
+	} else if w.behindSince == 0 {
+		w.behindSince = v.time.Running
 	}
 	for topic, c := range w.topics {
 		c.done = c.done || batch.Read >= c.asked && (batch.CaughtUp && priorityOf(topic) == wardCare || slices.Contains(news.Done, topic))
