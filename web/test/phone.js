@@ -13,6 +13,9 @@ const pin = "2580";
 const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
 /** What a form says when it has had no answer from its server. */
 const noAnswer = /not been able to check|could not check whether|may lack records of this unit|Ask before you give it/;
+/** What a form asks when a hub that seems to be in reach has not answered it. */
+const lateHub = /could not check (whether|which beds)|may lack (records of this unit|some earlier records)/;
+const isOnline = `import("/app/engine.js").then(({ call }) => call("status")).then(({ online }) => online)`;
 
 /** Keeps the app from locking itself while a slow run is busy with other phones. A test that moves its clock still locks it. */
 const stayInUse = `setInterval(() => dispatchEvent(new Event("keydown")), 120_000)`;
@@ -203,7 +206,7 @@ export class Phone {
     await this.press(form);
     await this.fill(fields);
     await this.submit();
-    if (warning) await this.sees(warning).then(() => this.goOn());
+    await (warning ? this.sees(warning).then(() => this.goOn()) : this.#outlastLateHub());
     await this.page.locator("#screen form").waitFor({ state: "detached" }).catch(this.#explain);
   }
 
@@ -219,10 +222,26 @@ export class Phone {
     if (!this.site || (await this.page.locator("footer .finding", { hasText: noAnswer }).count()) === 0) return;
     if (!(await this.site.hasStoodStill(this.#logged))) return;
     this.#logged = this.site.log.length;
-    const online = `import("/app/engine.js").then(({ call }) => call("status")).then(({ online }) => online)`;
-    await eventually(async () => assert.ok(await this.page.evaluate(online), "it has not found its server again"));
+    await eventually(async () => assert.ok(await this.page.evaluate(isOnline), "it has not found its server again"));
+    await this.#submitAfresh();
+  }
+
+  async #submitAfresh() {
     await this.page.locator("#screen form > div").dispatchEvent("input", { bubbles: false }); // as after any change
     await this.submit();
+  }
+
+  /**
+   * With no server, a form rightly asks while its hub is slow, or has died and not been missed yet. This waits until the hub has
+   * answered or been given up, and answers nothing. A question that outlasts that fails the test.
+   */
+  async #outlastLateHub() {
+    const asked = this.page.locator("footer .finding", { hasText: lateHub });
+    if ((await asked.count()) === 0 || (await this.page.evaluate(isOnline))) return;
+    await eventually(async () => {
+      await this.#submitAfresh();
+      assert.deepEqual(await asked.allTextContents(), []);
+    });
   }
 
   /** Waits until the open form has been recorded, or has stopped at what its check found. */

@@ -85,7 +85,7 @@ test("three browsers rebuild a destroyed server", async (t) => {
     await Promise.all([a.reload(), b.restart(), c.reload()]);
     await a.openChart("P-1");
     await a.sees(/No server: this chart is as of \d\d:\d\d/);
-    await a.record("Transfuse", unit);
+    await a.record("Transfuse", unit, "not been able to check this chart");
     await b.openChart("P-2");
     await b.record("Transfuse", unit, "Not compatible: the unit is A+ red cells and the patient is O+.");
     await eventually(async () => assert.deepEqual(await b.states(), ["Only on this phone", "Saved"]));
