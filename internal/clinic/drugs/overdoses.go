@@ -55,8 +55,13 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 	c := overdoseCheck{List: l, weight: weights(), limits: map[nameAndRoute][]limit{}, reasons: map[*order]finding.Answers{}, totals: map[totalKey][]float64{}}
 	var found []overdose
 	for _, o := range l.orders {
-		if danger := c.ofOrder(o); danger.Text != "" && inStay(o.record) && !answered(o.answers(), danger) {
-			found = append(found, overdose{o.record, danger})
+		dangers := c.ofOrder(o)
+		if len(dangers) == 0 || !inStay(o.record) {
+			continue
+		}
+		answers := o.answers()
+		if i := slices.IndexFunc(dangers, func(danger finding.Finding) bool { return !answered(answers, danger) }); i >= 0 {
+			found = append(found, overdose{o.record, dangers[i]})
 		}
 	}
 	for _, d := range l.doses {
@@ -77,9 +82,21 @@ func (l *List) mayLackOrderOf(d *dose) bool {
 	return d.Order != event.ID{} && d.order == nil && l.chart.Site.MayLack != nil
 }
 
-// answered reports whether a reason was given for passing a maximum of the same sort, at whatever weight.
+// answered reports whether a reason was given for passing a maximum of the same sort, and by about as many times.
 func answered(answers finding.Answers, danger finding.Finding) bool {
-	return slices.ContainsFunc(answers, func(a finding.Answer) bool { return a.Level == finding.LevelDanger && a.Code == danger.Code })
+	return slices.ContainsFunc(answers, func(a finding.Answer) bool {
+		allowed := excessIn(a.Cause) * weightVaries
+		return a.Level == finding.LevelDanger && a.Code == danger.Code && (allowed == 0 || excessIn(danger.Cause) <= allowed)
+	})
+}
+
+// excessIn gives how many times its maximum the amount in a danger's cause is. It is zero if the cause has no such pair.
+func excessIn(cause string) float64 {
+	most, given := parseAmount(strings.Join(record.Head(strings.Fields(cause), 2), " ")), parseAmount(finding.LastPart(cause))
+	if !given.comparableTo(most) || most.value == 0 {
+		return 0
+	}
+	return given.value / most.value
 }
 
 func (c overdoseCheck) limitsOf(drug *name, route string) []limit {
@@ -95,7 +112,7 @@ func (c overdoseCheck) limitsOf(drug *name, route string) []limit {
 // passes gives the danger of an amount that is surely over a limit, or the zero finding.
 func (c overdoseCheck) passes(l limit, given amount) finding.Finding {
 	if most, _ := l.forWeight(c.kg * weightVaries); most.value > 0 && given.exceeds(most) {
-		return l.check(given, c.kg)
+		return l.check(given, c.kg).Because(l.cause(c.kg), given.String())
 	}
 	return finding.Finding{}
 }
@@ -125,20 +142,22 @@ func (c overdoseCheck) asks(o *order, l limit) amount {
 	return c.read(o.Dose)
 }
 
-// ofOrder gives the first danger of an order that is open, or has had a dose. One that has ended goes by the weight at its last.
-func (c overdoseCheck) ofOrder(o *order) (danger finding.Finding) {
+// ofOrder gives the dangers of an order that is open, or has had a dose. One that has ended goes by the weight at its last.
+func (c overdoseCheck) ofOrder(o *order) (dangers finding.List) {
 	switch {
 	case o.record.Struck || !o.Open() && o.ownDose == 0:
-		return danger
+		return nil
 	case o.Open():
 		c.kg = c.weight(math.MaxInt64)
 	default:
 		c.kg = c.weight(o.ownDose)
 	}
 	for _, l := range c.limitsOf(o.name, o.Route) {
-		danger = cmp.Or(danger, c.passes(l, c.asks(o, l)))
+		if danger := c.passes(l, c.asks(o, l)); danger.Text != "" {
+			dangers = append(dangers, danger)
+		}
 	}
-	return danger
+	return dangers
 }
 
 // ofDose gives the first danger of a dose that is neither its order's nor answered.
@@ -164,14 +183,14 @@ func (c overdoseCheck) ofDose(d *dose) finding.Finding {
 
 // accountedFor reports whether a dose's danger needs no hazard of its own. That is so if a reason was given for this dose, or for
 // the last to be written of those that count together. It is also so if its order asks for as much, and has the hazard or
-// a reason, or if a reason covers that much in the order's later doses.
+// a reason, or if a reason covers that much in the order's later doses. An order covers no dose well after its stop.
 func (c overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
 	last := slices.MaxFunc(together, func(a, b *dose) int { return byWriting(a.record, b.record) })
 	if answered(finding.AnswersIn(d.record, last.record), danger) {
 		return true
 	}
 	o := d.order
-	if o == nil || o.drugKey != d.name.key {
+	if o == nil || o.drugKey != d.name.key || o.Stopped && d.At > o.stoppedAt+record.CloseCare.Milliseconds() {
 		return false
 	}
 	reasons := c.reasonsFor(o)
@@ -179,11 +198,11 @@ func (c overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given am
 	if ordered != o.asksAtNoWeight(l) { // it was worked out at some earlier weight, and rounded
 		ordered.value *= weightVaries
 	}
-	if within(given, ordered) && (answered(finding.AnswersOnceIn(o.record), danger) || c.ofOrder(o).Text != "") {
+	if within(given, ordered) && (answered(finding.AnswersOnceIn(o.record), danger) || len(c.ofOrder(o)) > 0) {
 		return true
 	}
 	return slices.ContainsFunc(reasons, func(a finding.Answer) bool {
-		return a.Level == finding.LevelDanger && a.Code == danger.Code && within(given, parseAmount(finding.LastPart(a.Cause)))
+		return answered(finding.Answers{a}, danger) && within(given, parseAmount(finding.LastPart(a.Cause)))
 	})
 }
 

@@ -199,3 +199,69 @@ func TestAnInfusionAndOtherDosesAreAddedUp(t *testing.T) {
 	}
 	knownbug.Expect(t, "N4209", strings.Contains(w.alerts(), "overdose"), "120 mg in 20 hours gives the alerts %q", w.alerts())
 }
+
+func TestAReasonCoversNoFarGreaterExcessNorADoseAfterAStop(t *testing.T) {
+	for name, play := range map[string]func(*ward){
+		"at a mistyped weight": func(w *ward) {
+			typo := w.write("vitals", `{"weight":40}`)
+			w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"9 mg","every_h":6}`)
+			w.expect("with the reason", w.alerts(), "")
+			w.write("correction", `{"target":%q}`, typo)
+			w.write("vitals", `{"weight":4}`)
+		},
+		"before any weight": func(w *ward) {
+			w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"12 mg","every_h":6}`)
+			w.expect("with the reason", w.alerts(), "")
+			w.write("vitals", `{"weight":8}`)
+		},
+		"after a stop": func(w *ward) {
+			w.write("vitals", `{"weight":80}`)
+			order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+			w.write("drug_dose", `{"order":%q}`, order)
+			w.write("drug_order", `{"stop":%q}`, order)
+			w.expect("with the reason", w.alerts(), "")
+			w.wait(8 * time.Hour)
+			w.write("drug_dose", `{"order":%q}`, order)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := wardWithMaximums(t)
+			if play(w); !strings.Contains(w.alerts(), "overdose") {
+				t.Errorf("the alerts are %q", w.alerts())
+			}
+		})
+	}
+}
+
+func TestTheHazardOfOverdoseIsRightAtItsEdges(t *testing.T) {
+	for name, test := range map[string]struct {
+		play func(*ward)
+		want bool
+	}{
+		"a dose after its order was corrected": {func(w *ward) {
+			order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"50 mg"}`)
+			w.write("correction", `{"target":%q}`, order)
+			w.wait(2 * time.Hour)
+			w.write("drug_dose", `{"order":%q,"drug":"morphine","dose":"50 mg"}`, order)
+		}, true},
+		"an order after an unlikely weight": {func(w *ward) {
+			w.write("vitals", `{"weight":4}`)
+			w.write("drug_order", `{"drug":"morphine","dose":"8 mg","every_h":6}`)
+			w.write("vitals", `{"weight":1000}`)
+		}, true},
+		"a stopped order whose dose was cut for a new weight": {func(w *ward) {
+			w.write("vitals", `{"weight":25}`)
+			order := w.write("drug_order", `{"drug":"morphine","dose":"5 mg","every_h":6}`)
+			w.wait(time.Hour)
+			w.write("vitals", `{"weight":20}`)
+			w.write("drug_dose", `{"order":%q,"dose":"4 mg"}`, order)
+			w.write("drug_order", `{"stop":%q}`, order)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := wardWithMaximums(t)
+			test.play(w)
+			knownbug.Expect(t, "N4211", strings.Contains(w.alerts(), "overdose") == test.want, "the alerts are %q", w.alerts())
+		})
+	}
+}

@@ -158,13 +158,15 @@ func letterIn(records record.History) Letter {
 }
 
 // Note gives the record that says on the sender's own chart that a patient in care has been referred, as the app's form does.
-// It is not wanted if a referral is there, with no care since. Its key is the same until the chart has another record.
+// It is not wanted if the staff's own referral is there, or a Note to the same place, with no care since.
+// Its key is the same until the chart has another record.
 func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted bool) {
 	last := p.LastStay.Records.Of(record.KindReferral).Last()
 	caredFor := func(r *record.Record) bool {
 		return stays.ShowsPresence(r) && r.CareTime() > last.CareTime()+record.CloseCare.Milliseconds()
 	}
-	if p.Discharged != "" || last != nil && !slices.ContainsFunc(p.LastStay.Records, caredFor) {
+	stands := last != nil && !slices.ContainsFunc(p.LastStay.Records, caredFor)
+	if p.Discharged != "" || stands && (last.Field(fieldOneFile) != "true" || last.Field("to") == cover.Letter.To) {
 		return "", event.Write{}, false
 	}
 	l := cover.Letter

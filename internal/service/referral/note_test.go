@@ -20,3 +20,15 @@ func TestAPacksLetterReplacesNoPatientsOwn(t *testing.T) {
 	h.Write(0, "P", note.Kind, "%s", note.Body)
 	h.expect("the next file's letter", h.refer("P").Cover.Letter, Letter{To: "City", Reason: "CT"})
 }
+
+func TestASecondFileToAnotherHospitalIsRecorded(t *testing.T) {
+	h := newHospital(t, "Ridgeback")
+	h.Write(1, "P", "register", `{"name":"Omar Haddad","admit":true,"ward":"A"}`)
+	pack := Cover{Wristband: "P", Letter: Letter{To: "Harbour", Reason: "shelling"}}
+	_, note, _ := Note(h.chart("P"), pack)
+	h.Write(0, "P", note.Kind, "%s", note.Body)
+	_, _, wanted := Note(h.chart("P"), pack)
+	h.expect("a note for the same hospital", wanted, false)
+	_, _, wanted = Note(h.chart("P"), Cover{Wristband: "P", Letter: Letter{To: "Eye hospital"}})
+	h.expect("a note for another", wanted, true)
+}
