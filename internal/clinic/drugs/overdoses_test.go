@@ -261,7 +261,7 @@ func TestTheHazardOfOverdoseIsRightAtItsEdges(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := wardWithMaximums(t)
 			test.play(w)
-			knownbug.Expect(t, "N4211", strings.Contains(w.alerts(), "overdose") == test.want, "the alerts are %q", w.alerts())
+			knownbug.Expect(t, "N4361", strings.Contains(w.alerts(), "overdose") == test.want, "the alerts are %q", w.alerts())
 		})
 	}
 }

@@ -103,8 +103,8 @@ func (s *Server) PhonesAway() []string {
 			away = append(away, m.Label)
 		}
 	}
-	for _, h := range s.clients.Mirrors { // readers at a mirror are logged there
-		if key := *h.Mirror; key != s.Key() && !h.Member.Revoked && (h.Session == nil || s.accessLog.Owes(h.Session)) {
+	for _, h := range s.clients.MirrorsMet { // readers at a mirror are logged there
+		if key := *h.Mirror; key != s.Key() && !s.roster.ServerRevoked(key) && (h.Session == nil || s.accessLog.Owes(h.Session)) {
 			away = append(away, fmt.Sprintf("the spare or mirror %x", key[:4]))
 		}
 	}

@@ -132,3 +132,26 @@ func TestALeaderThatComesBackAsTheSpareLeavesNoCutInTheAccessLog(t *testing.T) {
 		t.Errorf("the log has %q", got)
 	}
 }
+
+func TestAMirrorIsAwayByItsOwnLatestLink(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	open := func(identity trust.Server) *phone.Phone {
+		m := must(phone.OpenMirror(memstore.New(), identity, s.random))
+		s.connect(m)
+		s.run(10 * time.Second)
+		return m
+	}
+	far, spare := must(trust.NewServer(s.root, "far", 0, s.random)), must(trust.NewServer(s.root, "spare", 0, s.random))
+	mirror := open(far)
+	s.unplug(mirror)
+	before := open(spare)
+	if away := s.server.PhonesAway(); len(away) != 1 {
+		t.Errorf("with the mirror cut off and a spare connected, %q may have more", away)
+	}
+	open(far)
+	open(spare) // before its old link is known to be dead
+	s.unplug(before)
+	if away := s.server.PhonesAway(); len(away) > 0 {
+		t.Errorf("with both back, %q may have more", away)
+	}
+}

@@ -13,6 +13,8 @@ import (
 type Table struct {
 	All     []*Client // in order of first contact
 	Mirrors []*Client // those of them that are not phones
+	// MirrorsMet has the latest client of each mirror's key, even if that has been dropped.
+	MirrorsMet []*Client
 	// NoCustody is set at a site whose phones have no duties, where whatever a phone holds counts as kept.
 	NoCustody bool
 	// AbsentBefore is the time, in Unix milliseconds, since which a phone must have been heard for its copies to count.
@@ -59,6 +61,7 @@ func (t *Table) AddMirror(key trust.Key) (added *Client, dropped []*Client) {
 	added.Owner = added
 	t.All = append(slices.DeleteFunc(t.All, gone), added)
 	t.Mirrors = append(slices.DeleteFunc(t.Mirrors, gone), added)
+	t.MirrorsMet = append(slices.DeleteFunc(t.MirrorsMet, func(h *Client) bool { return *h.Mirror == key }), added)
 	return added, dropped
 }
 

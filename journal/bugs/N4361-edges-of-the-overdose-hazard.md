@@ -1,4 +1,4 @@
-# N4211. The hazard of overdose is wrong at some edges
+# N4361. The hazard of overdose is wrong at some edges
 
 **Found by** an independent tester (a model). **Open:** no fix has been tried. The forms' own checks are not affected, and 0.8.0 had no such hazard.
 

@@ -1,4 +1,4 @@
-# N4210. A reason covered an overdose of any size, and a second referral went unrecorded
+# N4360. A reason covered an overdose of any size, and a second referral went unrecorded
 
 **Found by** an independent tester (a model), who tried the fixes of [N4200](N4200-overdose-that-passed-no-form.md) and N3852.
 
