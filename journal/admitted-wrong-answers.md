@@ -8,7 +8,7 @@ Each row was tried again, by a test unless it says otherwise. A row that was ope
 | L11 | Forms do not warn while the site has gaps. | Was open. Fixed: [N4202](bugs/N4202-forms-pass-over-a-gap.md). |
 | L13 | Timers end the doubt of another ward's unheard phone. | Changed by [the table of who has been heard](who-has-been-heard.md), and judged by `TestNoGivenDoseIsPlainlyDue`. A phone that had recorded no care on the chart in its last 4 hours, or a dose over 2 hours early, leaves the same evidence as no dose. To doubt those is to doubt every dose while any phone is silent, which is L48. |
 | L14 | A found phone is not waited for until it writes. | Was open. Fixed with a server: [N4206](bugs/N4206-found-phone-is-not-waited-for.md). With none it remains, since no app can end a write-off. |
-| L15 | Late paperwork with a return can leave a chart wrong. | Not reproduced: see the soak below. An answer to To sort still does not name the discharge that it follows. That was not changed, with no failing story to test it by. |
+| L15 | Late paperwork with a return can leave a chart wrong. | Was open: the soak below found [N4208](bugs/N4208-discharge-after-a-filed-return.md), which now has an alert. **The common cause remains:** an answer to To sort still does not name the discharge that it follows. |
 | L17 | A child's score is too low, and temperature, old readings and queues are ignored. | Temperature was open. Fixed: [N4203](bugs/N4203-childs-temperature-raised-no-flag.md). By reading, queues show flags, and a flag gives the time of an older reading. Respiratory distress would be a new sign to record. |
 | L18 | Only forms check maximums. | Was open. Fixed: [N4200](bugs/N4200-overdose-that-passed-no-form.md). |
 | L19 | A fast clock makes a dose look old. | Was open. Fixed: [N4201](bugs/N4201-fast-clock-makes-a-dose-look-old.md). |
@@ -24,6 +24,19 @@ Each row was tried again, by a test unless it says otherwise. A row that was ope
 
 Two leads from testers were true as well: [an age in dispute](bugs/N4204-disputed-age-does-not-travel.md), and [a result that is split off](bugs/N4205-split-result-leaves-its-request-closed.md).
 
-## The judges, after the last change to the chart's rules
+## The judges
 
-The counts are still to come.
+None reached its aim, which is 100,000 stories for the charts and 20,000 for each of the others. They had one to four cores of a busy machine.
+
+| Judge | Code | Fresh stories | Failed |
+| --- | --- | --- | --- |
+| Charts | Before the fix of N4208, from seeds 910,000,000 and 920,000,000 | 25,000 | 1: [N4208](bugs/N4208-discharge-after-a-filed-return.md), now raised |
+| Charts | With that fix, from 950,000,000 | 7,500 | 0 |
+| Charts | `ba4510f2`, from 970,000,000 | 33,000 | 1: [N4210](bugs/N4210-started-infusion-is-due-after-a-merge.md), open |
+| Referrals | Before N4208's fix, from 930,000,000, and after it, from 960,000,000 | 4,000 and 1,000 seeds | 0 |
+| Doses | Before N4208's fix, from 940,000,000 | 1,000 | 2 |
+
+The charts' stories set no maximums, so they do not judge the hazard `overdose`. Later changes to that hazard were not soaked.
+
+In both failed stories of doses, an order was struck and typed again just as its server was destroyed, and only the correction survived. Seed 940000004 then showed [N4207](bugs/N4207-chart-with-no-order-is-called-complete.md).
+By its log, seed 940000626 is the judge's fault: it wants that order to be due, though it was never safe. The judge was not changed. Both fail on `9dc95739` too.
