@@ -8,4 +8,4 @@
 
 **Fix.** None was tried, since it was found in the last minutes of the soak.
 
-**Test.** None yet. `go run ./internal/harness/truth/soak -shrink 970022668` shows it.
+**Test.** `TestAStartedInfusionIsNotDueAfterAMerge` plays the shrunk story, and is expected to fail.

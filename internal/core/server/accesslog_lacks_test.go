@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
@@ -154,4 +155,19 @@ func TestAMirrorIsAwayByItsOwnLatestLink(t *testing.T) {
 	if away := s.server.PhonesAway(); len(away) > 0 {
 		t.Errorf("with both back, %q may have more", away)
 	}
+}
+
+func TestAMirrorWhoseLinkHasGoneSilentIsSoonAway(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	mirror := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
+	s.connect(mirror)
+	s.run(10 * time.Second)
+	for conn, device := range s.conns {
+		if device == mirror {
+			delete(s.conns, conn)
+		}
+	}
+	s.run(15 * time.Second)
+	away := s.server.PhonesAway()
+	knownbug.Expect(t, "N4363", len(away) == 1, "%q may have more", away)
 }

@@ -17,6 +17,7 @@ import (
 	"lifeboat/internal/format/run/runtest"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -225,4 +226,12 @@ func TestAPhonesFolderIsAsOldAsItsFiles(t *testing.T) {
 	if b, err := readPhone(dir, gatherConsent([]string{dir}, nil)); err != nil || b.Made != lastRan.UnixMilli() {
 		t.Errorf("it is dated %d: %v", b.Made, err)
 	}
+}
+
+func TestAFolderThatHasMetNoServerIsNoNewerForHavingRun(t *testing.T) {
+	dir := t.TempDir()
+	enrolIn(t, dir, trust.Key{1}, 1)
+	b, err := readPhone(dir, gatherConsent([]string{dir}, nil))
+	must(t, err)
+	knownbug.Expect(t, "N4364", b.Made == 0, "it is dated %d", b.Made)
 }
