@@ -19,8 +19,38 @@ All are on seed 51877, and each is one run. No run doubled, reordered or altered
 | `tent-is-hit` | 8 | 0 | 41 | 73 | 998 | Seen 2.5 with no server. In the rebuild, safe 5.2 and seen 22 |
 | `satellite` | 8 | 0 | Never | 347 | 776 | With no hub left, copied 80 and seen 44. In the rebuild, safe 13 and seen 6 |
 | `six-weeks-grown`, on `aa234af7` | 24 | 0 of 16.9 million | 371; 51 if screens may be 8 s behind | 468 | **1,123** | Memory; seen 25 with no server. In the rebuild, safe 3.6 and seen 7; spread after 625 |
+| `small-server`, with most of this round's fixes | 24 | 0 | 181; 87 if screens may be 8 s behind | 138 | 673 | With no server, copied 2.2 and seen 7.1. In the rebuild, safe 5.7 and seen 38 |
 
 No raid lost a write that was over 22 s old. In `satellite` two thirds of the phones are gone and not written off, so the doubt of their doses is right, and care is never called ready.
+
+The three with a bad channel or a large site ran on a shared machine, at a load of 40 to 120, so their times are rough. [A ward's care first](a-wards-care-first.md) has the causes. *After* is on another seed.
+
+| Scenario | Lost for good | Copied with no server: before; after | Seen: before; after |
+| --- | --- | --- | --- |
+| `narrow-channel` | 0; after, 1 and 2, each under 1 s old | 2.5; 2.1 | 109; 64 |
+| `jam` | 0 | 8.7; not run | 15; not run |
+| `outage-500` | 0 | 38; 4.7 | 115; 48 |
+
+**Two have no verdict.** In both, the drill's own process holds every phone, and ran out of memory.
+
+| Scenario | How far it got |
+| --- | --- |
+| `two-days-dark` | 44 of its 48 hours, in 74 minutes on 8 cores. The phones carried 17 million copies, and were still copying every write after 18 of them were destroyed. It had 34 GB when a second drill on the same machine had it killed. That was our mistake: alone, it might have finished. |
+| `outage-2000` | Its outage began, on 32 cores and 62 GB. The 2,000 apps took 54 GB, and the process then stood still for 20 to 70 s at a time, so we stopped it. |
+
+## With real processes
+
+An independent tester (a model) ran 180 of `phone run` on loopback, on 8 shared cores, and killed the server under load. Nothing was lost, doubled or reordered. These phones have no screens and no radio.
+
+| Case | Events | Whole after | Server MiB |
+| --- | --- | --- | --- |
+| An outage of 20 minutes | 1.2 million | 8.8 s; the board after 28 | 412 |
+| One of 2 minutes | 1.2 million | 3.6 s | |
+| With stalls | 1.2 million | 78 s | 476 |
+| With full disks | 200,000 | 0.9 to 4.5 s after there was room | |
+| With a mirror at 128 kbit/s | 200,000 | 1.9 s | |
+
+The server that once failed every request for 35 s after a pause was not seen again, in about 230 pauses.
 
 ## What they showed
 
@@ -29,14 +59,14 @@ No raid lost a write that was over 22 s old. In `satellite` two thirds of the ph
 | In `raid`, a third of the old records waited 62 s behind pictures | Fixed: [N2100](bugs/N2100-text-waits-behind-pictures.md). All text was back after 30 s, and not 105. |
 | Every phone was asked for its snapshot while pictures were missing: 126 MB | Fixed: [N4356](bugs/N4356-missing-pictures-fetch-every-snapshot.md) |
 | Pictures take seven times their airtime to come back | Open, as the rest of N2100 |
-| Six weeks pass 1 GiB, and the verdict did not say so | The verdict is fixed: [N4358](bugs/N4358-verdict-omits-memory.md). See below for the memory. |
+| Six weeks pass 1 GiB, and the verdict did not say so | The verdict is fixed: [N4358](bugs/N4358-verdict-omits-memory.md). [The memory of archives and snapshots](counting-memory.md) was then cut, which took Ridgeback from 806 MiB to 650. Six weeks were not played again. |
 | Care is seen and saved late on a full channel | Open, as P13 |
 
 ## Runs that say nothing of the product
 
 - `six-weeks-grown` and `small-server` on 8 cores. The drill's own process took seven, and the slowed server was left stopped for seconds at a time, so it opened over 30 terms. That run of `small-server` lost nothing, and settled after 484 s.
 - `six-weeks-grown` at 10 writes a second had care ready after 12 s, and settled after 240 s, in 790 MiB. The machine's disk filled before the verdict.
-- `two-days-dark` on 8 cores was stopped halfway, as the drill's 180 phones were about to pass the machine's 32 GiB.
+- `two-days-dark` on a machine of 32 GiB was stopped halfway, as the drill's 180 phones were about to pass that.
 
 ## Wrong guesses
 
