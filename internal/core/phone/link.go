@@ -70,6 +70,7 @@ type link struct {
 	echo         echo
 	pocket       pocketLink
 	relay        relayLink
+	savedOffer   savedOffer
 }
 
 // Connected starts the handshake. The binding is the TLS exporter, or nil where that cannot be read.
@@ -257,6 +258,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
+	p.offerSaved(now)
 	p.link.relistAt = 0
 	p.reportCarried(now) // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
@@ -268,7 +270,7 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Ping:
 		p.link.news = *m
 		p.link.hushed = m.Hush
-		p.outbox.unspread.follow(m.Widespread)
+		p.followWidespread(now, m.Widespread)
 		p.link.ponged = true
 		p.link.pocket.newsAt = now.Mono
 	case *wire.Table, *wire.Calls, *wire.Confirmed, *wire.Goodbye:
@@ -357,7 +359,7 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return p.onKeepRemnants(m)
 	case *wire.Safe:
 		p.onSafe(m)
-		p.outbox.unspread.follow(m.Widespread)
+		p.followWidespread(now, m.Widespread)
 	case *wire.SetAside:
 		p.onSetAside(m)
 	case *wire.Directory:

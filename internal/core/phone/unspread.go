@@ -22,7 +22,7 @@ const (
 	unspreadLargeBytes = 4 << 20
 )
 
-// unspread is the phone's own safe writes that may be on few phones. They are kept in memory until there is no server.
+// unspread is the phone's own safe writes that may be on few phones. They are kept in memory until that server is gone.
 type unspread struct{ small, large remembered }
 
 func (u *unspread) add(e event.Event, at event.Position) {

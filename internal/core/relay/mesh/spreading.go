@@ -9,6 +9,7 @@ import (
 	"lifeboat/internal/core/relay/stretchstore"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 )
 
@@ -19,6 +20,12 @@ const spreadingWaitPerPhone = 100 * time.Millisecond
 
 // Spreading reports whether the phone is a hub, and has members that are waiting for their spread copies.
 func (m *Mesh) Spreading() bool { return m.spreader.Backlogged() }
+
+// StoreOwn puts some of the phone's own saved writes among those that it carries.
+func (m *Mesh) StoreOwn(now clock.Now, ids stretch.Ranges) {
+	m.advance(now)
+	m.spreader.StoreOwn(ids)
+}
 
 func (m *Mesh) openSpreader() {
 	m.spreader = spread.New(spread.Config{

@@ -9,8 +9,8 @@
 //   - A member that is a hub too takes everything. So does a *walker*, which has come from a relay that this hub cannot reach.
 //     At a hotspot that has only a small part of the site, any phone may walk, and each takes every record.
 //
-// An author stores its own saved writes that may be on few phones, as it would another's. Two phones of a ward that missed the
-// server's last syncs fetch what was saved meanwhile.
+// An author stores its own saved writes that may be on few phones, as it would another's, when it has no server or meets a new one.
+// Two phones of a ward that missed the server's last syncs fetch what was saved meanwhile.
 //
 // Pictures and other large bodies follow in pieces, one at a time, in the air and the room that records leave.
 //

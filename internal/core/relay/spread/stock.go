@@ -50,6 +50,12 @@ func (s *Spreader) stockOwn() {
 	k.own, k.ownLarge = slices.Clone(all.Minus(large)), slices.Clone(all.Intersect(large))
 }
 
+// StoreOwn stores some of the phone's saved writes now, for a server that may lack them.
+func (s *Spreader) StoreOwn(ids stretch.Ranges) {
+	_, large := s.cfg.Phone.Own()
+	s.storeOwn(ids.Minus(s.unwanted()), large)
+}
+
 // storeOwn passes over any write that does not fit. The phone still offers that from its memory.
 func (s *Spreader) storeOwn(ids, large stretch.Ranges) {
 	lock, err := s.cfg.Phone.Lock()
