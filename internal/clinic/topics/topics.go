@@ -39,7 +39,7 @@ func Care(chart event.Entity) []post.Topic {
 	if record.TypeOf(chart) == record.UnitType {
 		return []post.Topic{Blood}
 	}
-	return []post.Topic{Doses(chart), otherCare(chart)}
+	return []post.Topic{Doses(chart), Bedside(chart)}
 }
 
 // BoardRow is the topics that a patient's row on a board rests on.
@@ -63,7 +63,8 @@ func Doses(patient event.Entity) post.Topic {
 	return ofChart(post.Chart, patient).Facet(0)
 }
 
-func otherCare(patient event.Entity) post.Topic {
+// Bedside has the rest of a patient's care, which says where they are and how urgent.
+func Bedside(patient event.Entity) post.Topic {
 	return ofChart(post.Chart, patient).Facet(1)
 }
 
@@ -97,9 +98,9 @@ func ofPatient(e *event.Event, patient event.Entity) []post.Topic {
 	case kinds.Doses:
 		topics = append(topics, Doses(patient))
 	case kinds.Ward:
-		topics = append(topics, otherCare(patient))
+		topics = append(topics, Bedside(patient))
 	case kinds.Everyone:
-		topics = append(topics, otherCare(patient), Patients)
+		topics = append(topics, Bedside(patient), Patients)
 	}
 	if (kind == record.KindTask || kind == record.KindLabs || kind == record.KindXRay) && tasks.OfRequest(record.Draft(kind, e.Body)) {
 		topics = append(topics, Requests)

@@ -81,6 +81,7 @@ type App struct {
 	void          event.Spans // the positions that servers' revocations keep out of the history
 	board         *board
 	others        otherWards
+	glances       glances
 	takesRequests bool                     // it has shown a worklist since it started
 	answers       map[event.Entity]*answer // the server's word on the charts that were asked for
 	open          opened

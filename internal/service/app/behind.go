@@ -161,6 +161,7 @@ func (a *App) catchUp(engine phone.Status) {
 			a.files().Reread(entity)
 		}
 		a.seekWardsCare()
+		a.seekStampsUnderAlerts()
 		a.noticeNamed(engine)
 		a.fetchMissed()
 		return

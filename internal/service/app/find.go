@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/identity"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
+	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 	"lifeboat/internal/service/app/chartcache"
 )
@@ -40,10 +41,17 @@ type Found struct {
 // find is search for the screens, which must also say if a name may be missing.
 func (a *App) find(text string) Found {
 	found := a.search(text)
+	var charts []event.Entity
+	for _, match := range found.Matches {
+		charts = append(charts, patient(match.Key))
+	}
+	if a.glanceAt(charts) {
+		found.Lacks = withCaution(phrase.Say("board.catchingUp"), found.Lacks)
+	}
 	if found.Exact || len(found.Units) > 0 {
 		return found
 	}
-	if n := a.lackedNames(len(found.Matches) == 0); n > 0 && len(a.lagging()) == 0 { // or it says that it is behind already
+	if n := a.lackedNames(len(found.Matches) == 0); n > 0 && a.chartsBehind(a.host.Status()) == 0 { // or it says that it is behind already
 		found.Lacks = phrase.Join(" ", found.Lacks, phrase.Say("board.behind", "count", n))
 	}
 	return found

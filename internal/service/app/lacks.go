@@ -2,6 +2,7 @@ package app
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lifeboat/internal/clinic"
@@ -238,24 +239,55 @@ func (a *App) boardLacks(engine phone.Status) phrase.Phrase {
 	if a.chartCache == nil {
 		return unchecked // the stored board is drawn before anything else is read
 	}
-	_, listedAt := a.chartCache.List()
-	switch n := len(a.lagging()); {
+	switch n := a.chartsBehind(engine); {
+	case !serving(engine):
+		return a.serverlessBoardLacks(engine)
 	case n > 0:
 		return phrase.Say("board.behind", "count", n)
-	case !serving(engine) && a.assurance(engine).Standing == rebuilding:
-		return phrase.Say("board.offlineMidRebuild")
-	case !serving(engine) && listedAt != 0 && a.inTouch():
-		return a.liveBoardLacks(engine)
-	case !serving(engine) && a.inTouch():
-		return phrase.Join(" ", unchecked, a.nameUnheardOfWard(engine))
-	case !serving(engine) && listedAt != 0:
-		return phrase.Say("board.offline")
 	case !a.listed.fresh() || a.behind.folding:
 		return unchecked
 	case a.rebuilding(engine) || a.listed.early != nil:
 		return phrase.Say("board.rebuilding")
 	}
 	return a.serverLacks(engine)
+}
+
+// serverlessBoardLacks is boardLacks with no server. A chart can then stay behind for hours, so that hides no other caution.
+func (a *App) serverlessBoardLacks(engine phone.Status) phrase.Phrase {
+	var sentence phrase.Phrase
+	switch _, listedAt := a.files().List(); {
+	case a.assurance(engine).Standing == rebuilding:
+		sentence = phrase.Say("board.offlineMidRebuild")
+	case listedAt != 0 && a.inTouch():
+		sentence = a.liveBoardLacks(engine)
+	case a.inTouch():
+		sentence = phrase.Join(" ", phrase.Say("board.unchecked"), a.nameUnheardOfWard(engine))
+	case listedAt != 0:
+		sentence = phrase.Say("board.offline")
+	default:
+		sentence = phrase.Say("board.unchecked")
+	}
+	if n := a.chartsBehind(engine); n > 0 {
+		return withCaution(phrase.Say("board.behind", "count", n), sentence)
+	}
+	return sentence
+}
+
+// chartsBehind counts the charts for which the board may lack something. With no server, that leaves out a patient's summary
+// that is up to date: it has who they are and their allergies, and the rest will not come before a server does.
+func (a *App) chartsBehind(engine phone.Status) (n int) {
+	for chart := range a.lagging() {
+		if serving(engine) || record.TypeOf(chart) == record.UnitType || a.files().Behind(chart) || a.owedUnlisted(chart) {
+			n++
+		}
+	}
+	return n
+}
+
+// withCaution puts a caution before what a list says with no server, and in place of its word that all is well.
+func withCaution(caution, lacks phrase.Phrase) phrase.Phrase {
+	rest := strings.Replace(string(lacks), string(phrase.Say("board.live")), "", 1)
+	return phrase.Join(" ", caution, phrase.Phrase(strings.TrimSpace(strings.Replace(rest, string(caution), "", 1))))
 }
 
 // begun reports whether a timeline has the record that a chart starts with.

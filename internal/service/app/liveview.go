@@ -58,6 +58,7 @@ type subscription struct {
 	ward, bedWard string
 	urgent        []event.Entity
 	charts, left  map[event.Entity]bool
+	glanced       map[event.Entity]bool // empty with a server
 	phones        []event.PhoneID
 	wardPhones    []event.PhoneID // those of them whose triage can bring a patient to the ward
 	listed        []event.Entity  // those of the charts that the server's list gives to the ward; no topic rests on which they are
@@ -65,7 +66,8 @@ type subscription struct {
 
 func (s *subscription) equal(t *subscription) bool {
 	return s.served == t.served && s.requests == t.requests && s.ward == t.ward && s.bedWard == t.bedWard && slices.Equal(s.urgent, t.urgent) &&
-		maps.Equal(s.charts, t.charts) && maps.Equal(s.left, t.left) && slices.Equal(s.phones, t.phones) && slices.Equal(s.wardPhones, t.wardPhones)
+		maps.Equal(s.charts, t.charts) && maps.Equal(s.left, t.left) && maps.Equal(s.glanced, t.glanced) &&
+		slices.Equal(s.phones, t.phones) && slices.Equal(s.wardPhones, t.wardPhones)
 }
 
 // subscribe tells the engine which topics the screens rest on, if those have changed.
@@ -77,6 +79,9 @@ func (a *App) subscribe() {
 	}
 	s.listed, a.subscription.listed = a.behind.ourPatients, a.behind.ourPatients
 	a.board.subscribed = true
+	if !s.served {
+		s.glanced = a.glances.current()
+	}
 	for _, chart := range s.urgent {
 		if record.TypeOf(chart) == record.PatientType {
 			s.charts[chart] = true
@@ -116,6 +121,9 @@ func (s *subscription) topics() live.Subscription {
 	}
 	for _, colleague := range s.wardPhones {
 		sub.Topics = append(sub.Topics, topics.TriagesBy(colleague))
+	}
+	for chart := range s.glanced {
+		sub.AtHubs = append(sub.AtHubs, topics.Bedside(chart))
 	}
 	for chart := range s.left { // they may come back, and until then they get no posts
 		sub.AtHubs = append(sub.AtHubs, topics.Care(chart)...)

@@ -17,6 +17,7 @@ const mostSought = 32 << 10
 type sought struct {
 	positions event.Spans
 	grew      time.Time
+	alerts    time.Time // when seekStampsUnderAlerts last looked
 }
 
 // fetchMissed has the engine of an app with no server ask other phones for what that server saved after the last sync:
@@ -45,9 +46,31 @@ func (a *App) seek(charts ...event.Entity) (coming bool) {
 	for _, chart := range charts {
 		unmet = unmet.Union(a.files().Unmet(chart, mostSought))
 	}
-	if len(unmet.Minus(a.sought.positions)) > 0 {
-		a.sought = sought{positions: a.sought.positions.Union(unmet), grew: time.Now()}
+	a.seekPositions(unmet)
+	return len(unmet) > 0 && since(a.sought.grew) < patience && a.inTouch()
+}
+
+func (a *App) seekPositions(positions event.Spans) {
+	if len(positions.Minus(a.sought.positions)) > 0 {
+		a.sought.positions, a.sought.grew = a.sought.positions.Union(positions), time.Now()
 		a.fetchMissed()
 	}
-	return len(unmet) > 0 && since(a.sought.grew) < patience && a.inTouch()
+}
+
+// seekStampsUnderAlerts fetches the stamps that a server gave, in its last seconds, to posts on charts that have an alert.
+// A later record may name such a post only by its position. Until that is known here, the two seem to disagree.
+func (a *App) seekStampsUnderAlerts() {
+	const most = 2048 // half a minute of a busy site
+	if since(a.sought.alerts) < syncEvery {
+		return
+	}
+	a.sought.alerts = time.Now()
+	if who := a.open.patient; who != nil && len(who.Alerts) > 0 {
+		a.seekPositions(a.files().SeenBetweenPosts(a.open.entities, most))
+	}
+	for _, chart := range a.files().Posted() {
+		if l := a.board.Lines[chart]; len(l.Alerts) > 0 {
+			a.seekPositions(a.files().SeenBetweenPosts(l.chains(), most))
+		}
+	}
 }

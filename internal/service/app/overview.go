@@ -35,6 +35,11 @@ func (o *otherWards) touch(entity event.Entity) {
 	}
 }
 
+// awaitsFold reports whether a chart has changed since its summary was folded, and will be folded again.
+func (o *otherWards) awaitsFold(entity event.Entity) bool {
+	return o.busy() && !o.stale[entity].IsZero()
+}
+
 // busy reports whether any summary is wanted and not yet folded.
 func (o *otherWards) busy() bool { return len(o.stale) > 0 && time.Since(o.wanted) < otherWardsKept }
 

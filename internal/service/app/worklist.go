@@ -24,15 +24,20 @@ func (a *App) worklist(kind string) Worklist {
 	}
 	patients, uncounted := a.patientsInCare()
 	list := Worklist{Rows: []DueRow{}, Uncounted: uncounted}
-	urgency := map[string]int{}
+	urgency, staleRows := map[string]int{}, 0
 	for _, s := range patients {
+		rows := len(list.Rows)
 		for _, task := range s.Open.Recorded {
 			if task.Kind == kind {
 				list.Rows = append(list.Rows, DueRow{task, Bedside{s.Key, s.Name, s.Alias, s.Triage, s.Flag, s.Whereabouts}})
 				urgency[s.Key] = s.Urgency()
 			}
 		}
+		if len(list.Rows) > rows && a.glanceAt(s.Chains) {
+			staleRows++
+		}
 	}
+	list.Uncounted = max(list.Uncounted, staleRows) // a chart may be both
 	slices.SortFunc(list.Rows, func(x, y DueRow) int {
 		return cmp.Or(urgency[y.Patient.Key]-urgency[x.Patient.Key], cmp.Compare(x.Since, y.Since), cmp.Compare(x.Patient.Key, y.Patient.Key))
 	})

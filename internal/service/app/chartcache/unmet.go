@@ -25,6 +25,30 @@ func (c *Cache) Unmet(entity event.Entity, most int) event.Spans {
 	return lastOf(after(searched, c.Card(entity).Vouched).Minus(read), most)
 }
 
+// SeenBetweenPosts gives up to so many unread positions that some unstamped records of a chart had seen, and others had not.
+// If one of them names another by its stamp, that stamp is among these.
+func (c *Cache) SeenBetweenPosts(chains []event.Entity, most int) event.Spans {
+	var byAny event.Spans
+	var least *event.Position
+	for _, chain := range chains {
+		stamps := c.stamps(chain)
+		for i := len(stamps) - 1; i >= 0 && stamps[i].Position.Seq == 0; i-- {
+			seen := stamps[i].Seen.All.Union(stamps[i].Seen.Essential)
+			var last event.Position
+			if len(seen) > 0 {
+				last = seen[len(seen)-1].Last()
+			}
+			if byAny = byAny.Union(seen); least == nil || last.Before(*least) {
+				least = &last
+			}
+		}
+	}
+	if least == nil {
+		return nil
+	}
+	return lastOf(after(byAny, *least).Minus(c.read.Held.Whole), most)
+}
+
 // lastOf gives up to so many of the last of some positions.
 func lastOf(set event.Spans, most int) event.Spans {
 	for _, s := range slices.Backward(set) {
