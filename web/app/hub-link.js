@@ -16,6 +16,25 @@ const mostBufferedBytes = 64 << 10;
 /** How long the last chunks get to leave once the engine has closed a link. */
 const lastChunksMs = 1_000;
 
+/** A window that came from the server over the network, if one is needed. @type {typeof globalThis | undefined} */
+let servedWindow;
+
+/**
+ * Firefox dials only from the address by which a window's document came, or else by the default route, which may be mobile
+ * data or missing. The app's own document comes from the service worker. So this loads one from the server, to dial from.
+ * It may run no script, since anybody with a certificate for the address could have sent it.
+ */
+export function learnRouteToSite() {
+  if (servedWindow || !navigator.userAgent.includes("Firefox/")) return;
+  document.getElementById("route")?.remove(); // the server did not answer
+  const frame = Object.assign(document.createElement("iframe"), { id: "route", src: "/healthz" });
+  frame.sandbox.add("allow-same-origin");
+  frame.onload = () => {
+    servedWindow = frame.contentDocument?.defaultView ?? undefined; // a page of error is of another origin
+  };
+  document.head.append(frame);
+}
+
 /**
  * Writes the answer that a signalling server would have brought from the hub.
  * @param {Hub} hub
@@ -83,7 +102,7 @@ export async function linkToHub(hub, engine) {
     connection?.close();
   };
   try {
-    connection = new RTCPeerConnection({ iceServers: [] });
+    connection = new (servedWindow ?? globalThis).RTCPeerConnection({ iceServers: [] });
     connection.oniceconnectionstatechange = () => {
       const state = connection?.iceConnectionState;
       if (state === "connected") tell("answered");
@@ -92,7 +111,7 @@ export async function linkToHub(hub, engine) {
     const channel = connection.createDataChannel("", { negotiated: true, id: 0 });
     channel.binaryType = "arraybuffer";
     channel.onclose = close;
-    channel.onmessage = ({ data }) => (data instanceof ArrayBuffer ? tell("chunk", new Uint8Array(data)) : close());
+    channel.onmessage = ({ data }) => (typeof data === "string" ? close() : tell("chunk", new Uint8Array(data)));
     engine.onmessage = ({ data }) => {
       if (data) send(channel, data).then(() => tell("sent"), close);
       else setTimeout(close, channel.readyState === "open" ? lastChunksMs : 0);

@@ -2,6 +2,7 @@
 // they may be fetched.
 import { t } from "../common/messages.js";
 import { call } from "./engine.js";
+import { learnRouteToSite } from "./hub-link.js";
 import { askAbout, currentSite, noteSite } from "./sites.js";
 /** @import { Kept, Release, Status } from "./types.js" */
 
@@ -84,6 +85,7 @@ async function moveWorker() {
 async function askServer() {
   const { statement, from } = await askAbout(await call("servers"));
   noteSite(statement, from);
+  learnRouteToSite();
   if (!kept) await install(); // the browser has removed the worker
   if (
     !kept?.whole ||

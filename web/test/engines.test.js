@@ -1,5 +1,5 @@
 // The app in the engines of Firefox and Safari: it joins, writes, opens with no server, and rebuilds one.
-import { useRouter } from "./lan.js";
+import { atPhones, useRouter } from "./lan.js";
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { join } from "node:path";
@@ -77,6 +77,48 @@ for (const [name, open, withoutServer] of /** @type {const} */ ([
     await eventually(() => assert.deepEqual(records(site), ["Test One", "latex", "iodine"]));
   });
 }
+
+/**
+ * Firefox, which has joined a site on a Wi-Fi with no gateway, and has a patient.
+ * @param {TestContext} t
+ */
+async function firefoxWithNoGateway(t) {
+  atPhones("route del default");
+  t.after(() => useRouter("192.168.1.10"));
+  const { site } = await smallSite(t);
+  const phone = new OtherPhone(await firefox(join(site.folder, "firefox"), site.authority));
+  t.after(() => phone.tab.close());
+  await phone.join(slipFor(site));
+  await site.api("writes", { type: "patient", key: "P-101", kind: "register", body: { name: "Test One", ward: "A" } });
+  await phone.openChart("P-101");
+  await phone.recordAllergy("latex");
+  await phone.sees("Saved");
+  return { site, phone };
+}
+
+test("Firefox that was reopened beside its server reaches a hub with no gateway", { skip }, async (t) => {
+  const { site, phone } = await firefoxWithNoGateway(t);
+  await phone.reopen(site);
+  await phone.openChart("P-101");
+  await phone.until(() => document.querySelector("iframe")?.contentDocument?.contentType === "application/json");
+  await site.destroy();
+  await phone.sees("No server");
+  await phone.recordAllergy("iodine");
+  await phone.sees("On three phones");
+});
+
+test(
+  "Firefox that is reopened in an outage reaches a hub with no gateway",
+  { skip, todo: "known bug D2" },
+  async (t) => {
+    const { site, phone } = await firefoxWithNoGateway(t);
+    await site.destroy();
+    await phone.reopen(site);
+    await phone.openChart("P-101");
+    await phone.recordAllergy("iodine");
+    await phone.sees("On three phones");
+  },
+);
 
 test("WebKit with no service worker, as in Lockdown Mode, names that and keeps its slip", { skip }, async (t) => {
   const { site } = await smallSite(t);
