@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/model/event"
 )
 
@@ -40,6 +41,7 @@ func (Care) Keep(entity event.Entity, history []event.Entry, recent int) []bool 
 		return slices.Repeat([]bool{true}, len(history))
 	}
 	keepReturns(entity, history, keep)
+	stays.KeepWitnesses(history, keep, recent > 0)
 	switch {
 	case recent == 0:
 		return withoutFinishedDrugs(entity, history, keep)

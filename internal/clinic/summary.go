@@ -156,6 +156,9 @@ func (s Site) outline(p person) (Summary, *record.Inbox) {
 		sum.withholdGroup()
 		sum.Identity = identity.EitherOf(sum.Rivals)
 	} else {
+		if len(ageInDispute) == 0 {
+			ageInDispute = identity.AgeDisputedBySender(p.History)
+		}
 		identity.RaiseAge(in, ageInDispute)
 	}
 	sum.Unsorted = p.Unsorted(in, Describe)
@@ -183,7 +186,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	sum, in := s.outline(p)
 	sum.Brief = list.Brief()
 	sum.Attendants = p.attendants(sum)
-	sum.Open = tasks.Fold(p.History, p.stays.InLast)
+	sum.Open = tasks.Fold(p.History, p.Relatives(), p.stays.InLast)
 	if sum.Discharged == "" {
 		sum.Open.Offered = offersToDecide(p.undecided(list))
 	}
@@ -198,6 +201,7 @@ func (s Site) summariseWith(key string, p person, list *drugs.List) (Summary, er
 	p.raiseMisdated(in, sum, list)
 	lateArrivals(in, k, p.History, list)
 	list.Raise(in)
+	list.RaiseOverdoses(in, p.stays.InLast, p.weight)
 	sum.Open.RaiseParted(in, p.Relatives(), Describe)
 	p.raisePartedItems(in)
 	p.raiseReferred(in, list)

@@ -32,7 +32,7 @@ func (s *Stay) LastKnown() *Ending { return cmp.Or(s.LaterDeath, s.Ending) }
 func (c *Chart) end(s *Stay, deaths record.History) {
 	var care record.History
 	if len(s.leavings) > 1 {
-		noProof := func(r *record.Record) bool { return !showsPresence(r) || isVitals(r) } // a phone keeps only the latest vital signs
+		noProof := func(r *record.Record) bool { return !showsPresence(r) || isVitals(r) && !c.isWitness(r) }
 		care = record.Tail(slices.DeleteFunc(slices.Clone(s.Records), noProof), record.LeastReach)
 	}
 	s.Ending = c.endingOf(s.leavings, care)

@@ -13,8 +13,7 @@ import (
 // server may lack them. So the phone stores them as it would another's, and they are listed and fetched in the same way.
 
 // salvagedWithin is how long a revoked server's stamps are left to their keepers, who may have to be asked twice.
-// An author's copy that comes before its stamp
-// is listed at a new position.
+// An author's copy that comes before its stamp is listed at a new position.
 const salvagedWithin = 2 * time.Minute
 
 // savedOffer is how far that has got on one link. Its server keeps what it has through its later terms.

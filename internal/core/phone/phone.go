@@ -126,8 +126,9 @@ type Phone struct {
 	begun       begun        // of earlier connections
 	sentTo      string       // where a spare last said that the leader is
 
-	siteStanding *wire.SiteStanding // a mirror's
-	pile         []share.Parked     // likewise
+	siteStanding  *wire.SiteStanding // a mirror's
+	onServersDisk bool               // see NoteServersDisk
+	pile          []share.Parked     // likewise
 
 	agreed         *trust.KitCode // see KitAgreed
 	acquaintances  *acquaintances // nil until the first note is made
@@ -180,6 +181,9 @@ func OpenMirror(st store.Store, server trust.Server, random io.Reader) (*Phone, 
 	return p, err
 }
 
+// NoteServersDisk says that a mirror's store is on its server's own disk, and would die with that.
+func (p *Phone) NoteServersDisk() { p.onServersDisk = true }
+
 func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	purging := loadPurging(st)
 	if id.retired && eraseAgain(st) {
@@ -220,7 +224,7 @@ func open(st store.Store, cfg Config, id identity) (*Phone, error) {
 	p.runStore.Salvage(p.roster)
 	p.shares.Settle(p.isSound)
 	p.sweep = newSweep(p.shares)
-	p.recall = recall{searched: map[string]bool{}, found: map[subject][]event.Position{}}
+	p.recall = recall{searched: map[string]bool{}, found: map[subject]event.Spans{}}
 	p.siteClock = loadSiteClock(st)
 	_ = pack.Load(st, agreedKey, &p.agreed)               // most phones have none
 	_ = pack.Load(st, acquaintancesKey, &p.acquaintances) // if they are lost, the phone starts afresh

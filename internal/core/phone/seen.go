@@ -1,7 +1,9 @@
 package phone
 
 import (
+	"math"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/format/run"
 	"lifeboat/internal/model/event"
@@ -14,37 +16,44 @@ func (p *Phone) seenOf(w event.Write) event.Seen {
 		return seenOnScreen(w.Basis)
 	}
 	charts := slices.Concat(w.Entities, w.Basis.Charts)
-	large, unseen := p.unheldLarge(charts)
-	held := p.runStore.Holdings()
-	if len(large) > 0 {
-		held.Whole = held.Whole.Union(large)
+	shelf := p.shelf()
+	unseen := p.unheldLarge(shelf, charts)
+	all, named := shelf.whole, shelf.mainWhole
+	if sliced := p.slicedOfAll(charts); len(sliced) > 0 {
+		all = all.Union(sliced)
+		named = p.mainStretches(all)
 	}
-	var all event.Spans
-	for i, entity := range charts {
-		one := held.Whole
-		if since, ok := p.charts.since[hashOf(entity)]; ok {
-			one = one.Union(from(held.Sliced, since))
-		}
-		if i > 0 {
-			one = one.Intersect(all)
-		}
-		all = one
-	}
-	named := p.mainStretches(all)
-	recalled := p.recalled(w, named)
+	named = slices.Clone(named)
+	related, ties := p.recalled(w, named)
 	if len(unseen) > 0 {
 		all = all.Minus(unseen)
 		named = named.Minus(unseen)
 		named = named[max(0, len(named)-event.MaxSeenSpans):]
 	}
-	for _, at := range slices.Concat(w.Basis.Entries, recalled) {
+	for _, at := range w.Basis.Entries {
 		named = naming(named, stretchAt(all, at))
 	}
-	essential := slices.DeleteFunc(p.mainStretches(held.Essential), named.Covers)
+	named = namingNewest(namingNewest(named, all, related), all, ties)
+	essential := slices.DeleteFunc(slices.Clone(shelf.mainEssential), named.Covers)
 	if len(essential) == 0 {
 		essential = nil
 	}
 	return event.Seen{All: named, Essential: essential}
+}
+
+// slicedOfAll is the positions at which the phone's slices have whatever there is of every one of some charts.
+func (p *Phone) slicedOfAll(charts []event.Entity) event.Spans {
+	var since event.Position
+	for _, entity := range charts {
+		its, kept := p.charts.since[hashOf(entity)]
+		if !kept {
+			return nil
+		}
+		if since.Before(its) {
+			since = its
+		}
+	}
+	return from(p.runStore.Holdings().Sliced, since)
 }
 
 // seenOnScreen is the Seen of a write that was made from a chart. A phone can hold entries that it has not put on the
@@ -70,9 +79,44 @@ func naming(named event.Spans, s event.Span) event.Spans {
 	return named.Union(event.Spans{s})
 }
 
+// namingNewest names the stretches that have the entries in some sets, the newest first, for as long as there is room. An entry
+// that is in no stretch is named with those next to it in its set.
+func namingNewest(named, stretches event.Spans, sets []event.Spans) event.Spans {
+	for before := (event.Position{Term: math.MaxUint64}); len(named) < event.MaxSeenSpans; {
+		var newest event.Span
+		for _, set := range sets {
+			if s, ok := lastBefore(set, before); ok && newest.Last().Before(s.Last()) {
+				newest = s
+			}
+		}
+		if newest.To == 0 {
+			break
+		}
+		if stretches.Has(newest.Last()) {
+			newest = stretchAt(stretches, newest.Last())
+		} else if below, ok := lastBefore(stretches, newest.Last()); ok && below.Term == newest.Term {
+			newest.From = max(newest.From, below.To+1)
+		}
+		named, before = naming(named, newest), newest.First()
+	}
+	return named
+}
+
+// lastBefore is the last span of the part of a set that comes before a position.
+func lastBefore(set event.Spans, p event.Position) (last event.Span, ok bool) {
+	n, _ := slices.BinarySearchFunc(set, p, func(s event.Span, p event.Position) int { return s.First().Compare(p) })
+	if n == 0 {
+		return last, false
+	}
+	if last = set[n-1]; last.Term == p.Term {
+		last.To = min(last.To, p.Seq-1)
+	}
+	return last, true
+}
+
 // stretchAt is the span of a set that has a position, or failing that the position alone.
 func stretchAt(set event.Spans, at event.Position) event.Span {
-	if i := slices.IndexFunc(set, func(s event.Span) bool { return s.Covers(at.Span()) }); i >= 0 {
+	if i, _ := slices.BinarySearchFunc(set, at, func(s event.Span, at event.Position) int { return s.Last().Compare(at) }); set.Has(at) {
 		return set[i]
 	}
 	return at.Span()
@@ -123,7 +167,12 @@ func (p *Phone) mainStretch(ofTerm event.Spans) (longest event.Span, ok bool) {
 
 func (p *Phone) hasPageIn(s event.Span) bool {
 	for piece := range (event.Spans{s}).ByPage() {
-		for _, it := range p.runStore.InPage(piece.Page()) {
+		items := p.runStore.InPage(piece.Page())
+		first := sort.Search(len(items), func(i int) bool { return items[i].Span.From >= piece.From })
+		for _, it := range items[first:] {
+			if it.Span.From > piece.To {
+				break
+			}
 			if it.Parts.Has(run.Paged) && s.Covers(it.Span) {
 				return true
 			}

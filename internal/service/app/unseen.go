@@ -5,6 +5,8 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/record"
+	"lifeboat/internal/clinic/topics"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
 )
@@ -21,15 +23,43 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 	case about.Dose != nil && c.restsOnOmittedDoses(about.Dose, who):
 		return onlyBrief
 	case serving(engine) || !f.Relayed:
+	case c.serverIsOutOfReach():
+		return notYetHeard
 	case c.missedSaved(engine) != "" || slices.ContainsFunc(who.Chains, c.lacksNamed):
 		c.waiting = true // it is being fetched
 		return c.lacksLastSaved(engine)
+	case slices.ContainsFunc(about.Charts, c.lacksPostsOn):
+		return notAllPosts
+	case slices.ContainsFunc(about.Charts, isUnit): // the hub may be cut off together with this phone
+		if unheard := c.nameUnheardOfWard(engine); unheard != "" {
+			return phrase.Join(" ", partOfUnit, unheard)
+		}
 	}
 	return ""
 }
 
-// restsOnOmittedDoses reports whether the site limits a day's total of a draft's drug, and the chart is only a summary.
-// That keeps the doses that an order's own maximum counts, and no others but the last.
+// serverIsOutOfReach reports whether the phone's hub has a server that the phone has not. No hub passes on the API's records.
+func (a *App) serverIsOutOfReach() (out bool) {
+	a.view(func(v *live.View) { out = v.HubHasServer() })
+	return out
+}
+
+// lacksPostsOn reports whether the hub has yet to give, or no longer has, some posts that could have an allergy or the fate of
+// a unit. Doses have their own doubt.
+func (c *check) lacksPostsOn(chart event.Entity) (lacks bool) {
+	c.view(func(v *live.View) {
+		for _, topic := range topics.Care(chart) {
+			if topic != topics.Doses(chart) {
+				c.waiting = c.waiting || v.CatchingUp(topic)
+				lacks = lacks || v.CatchingUp(topic) || !v.Covers(topic)
+			}
+		}
+	})
+	return lacks
+}
+
+// restsOnOmittedDoses reports whether a day's total of a draft's drug is limited, and the chart is only a summary. That keeps
+// the doses that an order's maximum counted when it was made, and no others but the last.
 func (c *check) restsOnOmittedDoses(dose *record.Record, who clinic.Summary) bool {
 	if !slices.ContainsFunc(who.Chains, c.onlySummary) {
 		return false

@@ -150,12 +150,14 @@ type peer struct {
 	owesNext bool          // it waits for a NextPosts
 	pull     flight        // the part of its own backlog that it has been asked for
 	served   bool          // in the last round of batches
+	bridges  bool          // it has a server, by its last batch
 	// reliesUntil is how long its last word that no server relays for it holds.
 	reliesUntil time.Duration
 
 	table       heard.Exchange
 	toldVersion int // the table's, when the peer was last offered its news
 	saidGoodbye bool
+	origin      int64 // the site's time when Time.Now read zero, as its last table had it; zero if none has come
 
 	calls waitingCalls
 	feed  feed   // what it subscribes to here
