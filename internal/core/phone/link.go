@@ -258,7 +258,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
-	p.offerSaved(now)
+	p.beginSavedOffer(now)
 	p.link.relistAt = 0
 	p.reportCarried(now) // ahead of the report, on which the phone may be taken as heard
 	p.report(now)

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"lifeboat/internal/format/stretch"
@@ -18,51 +17,57 @@ const salvagedWithin = 2 * time.Minute
 
 // savedOffer is how far that has got on one link. Its server keeps what it has through its later terms.
 type savedOffer struct {
-	made   bool
-	voidAt time.Duration // when the writes at void positions are looked at, or zero
+	begun  bool
+	due    stretch.Ranges // the writes that have yet to be stored
+	voidAt time.Duration  // those at void positions wait until then
 }
 
-// offerSaved follows a welcome.
-func (p *Phone) offerSaved(now clock.Now) {
-	l := p.link
-	if l.savedOffer.made || l.revoked || p.durability.noRoom {
+// beginSavedOffer follows a welcome.
+func (p *Phone) beginSavedOffer(now clock.Now) {
+	l, u := p.link, &p.outbox.unspread
+	if l.savedOffer.begun || l.revoked || p.durability.noRoom {
 		return
 	}
-	l.savedOffer.made = true
+	u.offered = u.offered.Intersect(u.small.ids.Union(u.large.ids))
+	ofOtherTerms := u.such(func(e *event.Entry) bool { return e.Position.Term != l.term })
+	l.savedOffer = savedOffer{begun: true, due: ofOtherTerms.Minus(u.offered), voidAt: now.Mono + salvagedWithin}
+	p.offerSaved(now)
+}
+
+// offerSaved stores the writes whose time has come. One that the server holds for review waits until it is accepted.
+func (p *Phone) offerSaved(now clock.Now) {
+	offer, u := &p.link.savedOffer, &p.outbox.unspread
+	if len(offer.due) == 0 {
+		return
+	}
 	void := p.roster.Void()
-	p.storeUnspread(now, func(e *event.Entry) bool {
-		if void.Has(e.Position) {
-			l.savedOffer.voidAt = now.Mono + salvagedWithin
-			return false
-		}
-		return e.Position.Term != l.term
-	})
+	ready := offer.due.Intersect(u.such(func(e *event.Entry) bool {
+		_, held := p.roster.Reviewed()[e.ID]
+		return !void.Has(e.Position) || now.Mono >= offer.voidAt && !held && !p.roster.Rejected(e.ID)
+	}))
+	if len(ready) > 0 {
+		p.mesh.StoreOwn(now, ready)
+		u.offered = u.offered.Union(ready)
+	}
+	offer.due = offer.due.Minus(ready).Intersect(u.small.ids.Union(u.large.ids))
 }
 
-// followWidespread takes a server's word on how far its entries are widespread. It forgets no write that is yet to be offered.
+// followWidespread takes a server's word on how far its entries are widespread. It forgets no write before its time has come.
 func (p *Phone) followWidespread(now clock.Now, to event.Position) {
-	if offer := &p.link.savedOffer; offer.voidAt != 0 {
-		if now.Mono < offer.voidAt {
-			return
-		}
-		offer.voidAt = 0
-		void := p.roster.Void()
-		p.storeUnspread(now, func(e *event.Entry) bool {
-			_, held := p.roster.Reviewed()[e.ID]
-			return void.Has(e.Position) && !held && !p.roster.Rejected(e.ID)
-		})
+	p.offerSaved(now)
+	if offer := &p.link.savedOffer; len(offer.due) == 0 || now.Mono >= offer.voidAt {
+		p.outbox.unspread.follow(to)
 	}
-	p.outbox.unspread.follow(to)
 }
 
-func (p *Phone) storeUnspread(now clock.Now, such func(*event.Entry) bool) {
-	var ids stretch.Ranges
-	for _, e := range slices.Concat(p.outbox.unspread.small.writes, p.outbox.unspread.large.writes) {
-		if such(&e) {
-			ids.Add(e.ID)
+// such names the remembered writes of which something is true.
+func (u *unspread) such(is func(*event.Entry) bool) (ids stretch.Ranges) {
+	for _, writes := range [][]event.Entry{u.small.writes, u.large.writes} {
+		for i := range writes {
+			if is(&writes[i]) {
+				ids.Add(writes[i].ID)
+			}
 		}
 	}
-	if len(ids) > 0 {
-		p.mesh.StoreOwn(now, ids)
-	}
+	return ids
 }

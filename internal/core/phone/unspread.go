@@ -23,7 +23,10 @@ const (
 )
 
 // unspread is the phone's own safe writes that may be on few phones. They are kept in memory until that server is gone.
-type unspread struct{ small, large remembered }
+type unspread struct {
+	small, large remembered
+	offered      stretch.Ranges // these have been stored for a later server: see offersaved.go
+}
 
 func (u *unspread) add(e event.Event, at event.Position) {
 	if len(e.Body) < mesh.LargeBody {
