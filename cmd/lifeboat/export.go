@@ -29,8 +29,8 @@ func newExportCommand() *cobra.Command {
 			}
 			return read(cmd, dir, func(ctx context.Context, c *control.Client) error {
 				if role, err := c.Role(ctx); err == nil && role.Spare && options.Partial {
-					tell(cmd, "This server is a spare. This is what its disk holds; %s may have more.", role.Following)
-					return readFolder(cmd, dir, export)
+					logExportOfDisk(ctx, cmd, c, options.Format)
+					return readFolder(cmd, dir, "This server is a spare. This is what its disk holds; "+role.Following+" may have more.", export)
 				}
 				return export(ctx, c)
 			})
@@ -42,4 +42,13 @@ func newExportCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.Format, "format", "jsonl", "jsonl, csv, csv-zip (with each picture as a file), patients (one row each), archive (to check against a checkpoint), fhir for FHIR R4 NDJSON, or fhir-zip for a file of each type")
 	cmd.Flags().StringVar(&options.Reason, "reason", "", "open the restricted notes too, and log this `TEXT` as the reason; without it they stay encrypted")
 	return cmd
+}
+
+// logExportOfDisk does not stop the export if it fails: a spare's disk may be the last copy, and whoever can read it needs no server.
+func logExportOfDisk(ctx context.Context, cmd *cobra.Command, c *control.Client, format string) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	if err := c.LogExportOfDisk(ctx, format); err != nil {
+		tell(cmd, "This export may not be in the access log: %v", err)
+	}
 }

@@ -73,21 +73,22 @@ func read(cmd *cobra.Command, dir string, f func(context.Context, *control.Clien
 	client, err := reach(cmd, dir, waitToRead)
 	switch {
 	case errors.Is(err, control.ErrNotRunning) && !folder.NeverServed(dir):
-		return readFolder(cmd, dir, f)
+		return readFolder(cmd, dir, "No server is running on "+dir+". This is what its disk holds; the phones may have more.", f)
 	case err != nil:
 		return err
 	}
 	return f(cmd.Context(), client)
 }
 
-func readFolder(cmd *cobra.Command, dir string, f func(context.Context, *control.Client) error) error {
+// readFolder gives a caveat, and runs a command on what a folder holds.
+func readFolder(cmd *cobra.Command, dir, caveat string, f func(context.Context, *control.Client) error) error {
 	outliveReaders() // so that its temporary files are deleted
 	stopped, err := serverhost.ReadStopped(dir, keySource(cmd, dir), cases.Care())
 	if err != nil {
 		return fmt.Errorf("no server is running, and the folder cannot be read: %w", err)
 	}
 	defer stopped.Close()
-	tell(cmd, "No server is running on %s. This is what its disk holds; the phones may have more.", dir)
+	tell(cmd, "%s", caveat)
 	endpoint, err := control.Listen(dir, stopped, cases.NewIndex(stopped, stopped.Summaries, slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return err

@@ -171,6 +171,24 @@ func TestHoldersAloneBringBackANoteAndItsLogAfterTheKitHasChanged(t *testing.T) 
 	}
 }
 
+func TestAnExportOfARunningSparesOrMirrorsDiskIsLogged(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"spare": nil, "mirror": {"--mirror"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, first := newSite(t)
+			write("safe", 1, site.enrol(first, "a", "b", "c")...)
+			follower := site.blank(name, anyPort, append([]string{"--peer", first.url}, flags...)...)
+			follower.awaitCopy(3)
+			eventually(t, "the site's log has the export", func() bool {
+				_, said, _ := try("export", "--partial", "--data", follower.dir)
+				log, _, _ := try("access", "--data", first.dir)
+				return !strings.Contains(said, "No server is running") && strings.Contains(log, "jsonl, at a "+name)
+			})
+		})
+	}
+}
+
 func TestASpareKeepsTheAccessLog(t *testing.T) {
 	t.Parallel()
 	site, first := newSite(t)

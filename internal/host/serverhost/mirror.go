@@ -91,6 +91,21 @@ func (h *Host) LogReadingOfCopy(ctx context.Context, action access.Action, detai
 	return h.flushCopy(ctx, current.mirror)
 }
 
+// LogExportOfDisk puts in the access log that a context's caller is exporting what a spare's or a mirror's disk holds.
+func (h *Host) LogExportOfDisk(ctx context.Context, format string) error {
+	current, err := h.awaitRole(ctx, func(r role) bool { return r.mirror != nil })
+	if err != nil {
+		return err
+	}
+	where := ", at a spare"
+	if h.cfg.Mirror {
+		where = ", at a mirror"
+	}
+	entry := access.Entry{Time: h.wall().Unix(), Actor: access.Actor{Name: callerOf(ctx), Verified: true}, Action: access.Exported, Detail: format + where}
+	current.mirror.Do(func(p *phone.Phone, _ clock.Now) { p.LogAtMirror(entry, false) })
+	return h.flushCopy(ctx, current.mirror)
+}
+
 // ReadCopy brings a mirror up to date if it can, and has use read what it then holds.
 // A mirror never leads, so its readers take turns at its caches, and each decodes only what has come since the last.
 func (h *Host) ReadCopy(ctx context.Context, use func(MirrorCopy) error) error {

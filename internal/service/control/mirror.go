@@ -15,9 +15,13 @@ import (
 	"lifeboat/internal/host/serverhost"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/service/export"
 )
 
-const mirrorAddressesCommand command[[]string, struct{}] = "/mirror-addresses"
+const (
+	mirrorAddressesCommand command[[]string, struct{}] = "/mirror-addresses"
+	diskExportCommand      command[string, struct{}]   = "/disk-export"
+)
 
 // mostMirrorAddresses bounds the calls that a server keeps up.
 const mostMirrorAddresses = 4
@@ -26,6 +30,7 @@ const mostMirrorAddresses = 4
 type Mirror interface {
 	ReadCopy(ctx context.Context, use func(serverhost.MirrorCopy) error) error
 	LogReadingOfCopy(ctx context.Context, action access.Action, detail string) error
+	LogExportOfDisk(ctx context.Context, format string) error
 }
 
 // AsMirror gives a backend as a Mirror, if it is running as one.
@@ -63,6 +68,20 @@ func LogArrival(ctx context.Context, backend Backend, action access.Action, path
 		return mirror.LogReadingOfCopy(ctx, action, path)
 	}
 	return backend.Peek(ctx, func(s *server.Server) { s.LogReading(action, event.Entity{}, path) })
+}
+
+// LogExportOfDisk tells a spare or a mirror that its disk is about to be exported in some format, which is done without it.
+func (c *Client) LogExportOfDisk(ctx context.Context, format string) error {
+	_, err := diskExportCommand.call(ctx, c, format)
+	return err
+}
+
+func (h handlers) logExportOfDisk(ctx context.Context, name string) (struct{}, error) {
+	format, err := export.ParseFormat(name)
+	if follower, running := h.backend.(Mirror); running && err == nil {
+		err = follower.LogExportOfDisk(ctx, format.Extension)
+	}
+	return struct{}{}, err
 }
 
 // SetMirrorAddresses has whichever server leads call the mirrors at some addresses, and no others.

@@ -70,6 +70,7 @@ func (h handlers) table() []route {
 		admitCommand.row(audit.List, h.admit),
 		patientListCommand.row(audit.List, h.importPatients),
 		mirrorAddressesCommand.row(audit.Changes, h.setMirrorAddresses),
+		diskExportCommand.row(audit.Itself, h.logExportOfDisk),
 		{evacuatePath, audit.List, h.evacuate},
 		reading(route{reportPath, audit.List, h.report}),
 		reading(route{missingPath, audit.List, h.missing}),
