@@ -25,7 +25,7 @@ Firefox delays each WebSocket to an address that has failed, by up to a minute. 
 Asking in every browser would need no detection. But it adds a TLS handshake for each browser just when the channel is fullest, and Chromium's own delay is at most 5 s. That was not measured.
 A test of the real delay takes minutes. So CI gives Chromium the name of Firefox, and requires that no socket is opened while the server is down.
 
-## Firefox and hubs: not fixed
+## Firefox and hubs: fixed in part
 
 Without leave to use the camera, Firefox offers WebRTC only one of its addresses: that which leads to the page's server, or else the default route's. A page from the service worker has no server.
 
@@ -34,7 +34,16 @@ Without leave to use the camera, Firefox offers WebRTC only one of its addresses
 | As it comes | Stays on the phone, which says that it is alone |
 | With the camera always allowed | Is copied |
 
-We found nothing that a page can do but to hold the camera open, and turned that down. The manual says to have the permission remembered, and so does **More** while such a phone is alone.
+A connection goes by the document of the window that makes it. So the app loads `/healthz` in a frame that may run no script, and dials from that. These are the addresses that Firefox 153 offered with no gateway:
+
+| The window's document | Offered |
+| --- | --- |
+| From the service worker | None |
+| A frame from the server, with or without leave to run scripts | The Wi-Fi's |
+| The same frame from the HTTP cache, with the server gone | None |
+
+That covers an app which has been open at any time when the server answered at the app's own address. A frame from a hub, or from a server at another address, is of another origin and cannot be used.
+For the rest (D2), which has a test that is expected to fail, we found nothing that a page can do but to hold the camera open, and turned that down. The manual says to have the permission remembered, and so does **More** while such a phone is alone.
 
 ## The tests
 
