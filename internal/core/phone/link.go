@@ -258,7 +258,7 @@ func (p *Phone) onWelcome(now clock.Now, m *wire.Welcome) error {
 	if len(p.accessLog.shelf.Held()) > 0 {
 		p.reportAccessLog(false)
 	}
-	p.beginSavedOffer(now)
+	p.beginSavedOffer()
 	p.link.relistAt = 0
 	p.reportCarried(now) // ahead of the report, on which the phone may be taken as heard
 	p.report(now)
@@ -270,6 +270,9 @@ func (p *Phone) dispatch(now clock.Now, m wire.Message) error {
 	case *wire.Ping:
 		p.link.news = *m
 		p.link.hushed = m.Hush
+		if !m.Rebuilding {
+			p.offerSaved(now)
+		}
 		p.followWidespread(now, m.Widespread)
 		p.link.ponged = true
 		p.link.pocket.newsAt = now.Mono
@@ -384,6 +387,9 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return p.onSiteStanding(m)
 	case *wire.Synced:
 		p.onSynced(now, m)
+		if m.Standing != "rebuilding" { // a busy app may never ping
+			p.offerSaved(now)
+		}
 	case *wire.Chart:
 		return p.onChart(m, nil)
 	case *wire.Charts:

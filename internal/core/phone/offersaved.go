@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"lifeboat/internal/format/stretch"
@@ -10,6 +11,7 @@ import (
 
 // A phone that slept through an outage, or whose server was replaced at once, has its unspread writes only in memory. The next
 // server may lack them. So the phone stores them as it would another's, and they are listed and fetched in the same way.
+// That waits until the rebuild is over, when the server asks only for those that it still lacks.
 
 // salvagedWithin is how long a revoked server's stamps are left to their keepers, who may have to be asked twice.
 // An author's copy that comes before its stamp is listed at a new position.
@@ -19,27 +21,28 @@ const salvagedWithin = 2 * time.Minute
 type savedOffer struct {
 	begun  bool
 	due    stretch.Ranges // the writes that have yet to be stored
-	voidAt time.Duration  // those at void positions wait until then
+	voidAt time.Duration  // those at void positions wait until then; it is zero until the rebuild is over
 }
 
 // beginSavedOffer follows a welcome.
-func (p *Phone) beginSavedOffer(now clock.Now) {
+func (p *Phone) beginSavedOffer() {
 	l, u := p.link, &p.outbox.unspread
 	if l.savedOffer.begun || l.revoked || p.durability.noRoom {
 		return
 	}
 	u.offered = u.offered.Intersect(u.small.ids.Union(u.large.ids))
 	ofOtherTerms := u.such(func(e *event.Entry) bool { return e.Position.Term != l.term })
-	l.savedOffer = savedOffer{begun: true, due: ofOtherTerms.Minus(u.offered), voidAt: now.Mono + salvagedWithin}
-	p.offerSaved(now)
+	l.savedOffer = savedOffer{begun: true, due: ofOtherTerms.Minus(u.offered)}
 }
 
-// offerSaved stores the writes whose time has come. One that the server holds for review waits until it is accepted.
+// offerSaved follows a server's word that it is not rebuilding, and stores the writes whose time has come.
+// One that the server holds for review waits until it is accepted.
 func (p *Phone) offerSaved(now clock.Now) {
 	offer, u := &p.link.savedOffer, &p.outbox.unspread
-	if len(offer.due) == 0 {
+	if len(offer.due) == 0 || p.link.term == 0 {
 		return
 	}
+	offer.voidAt = cmp.Or(offer.voidAt, now.Mono+salvagedWithin)
 	void := p.roster.Void()
 	ready := offer.due.Intersect(u.such(func(e *event.Entry) bool {
 		_, held := p.roster.Reviewed()[e.ID]
@@ -54,8 +57,7 @@ func (p *Phone) offerSaved(now clock.Now) {
 
 // followWidespread takes a server's word on how far its entries are widespread. It forgets no write before its time has come.
 func (p *Phone) followWidespread(now clock.Now, to event.Position) {
-	p.offerSaved(now)
-	if offer := &p.link.savedOffer; len(offer.due) == 0 || now.Mono >= offer.voidAt {
+	if offer := &p.link.savedOffer; len(offer.due) == 0 || offer.voidAt != 0 && now.Mono >= offer.voidAt {
 		p.outbox.unspread.follow(to)
 	}
 }

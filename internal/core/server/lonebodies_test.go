@@ -40,6 +40,7 @@ func scrapSiteOf(t *testing.T, cfg server.Config, scraps ...scrap) (*site, []*me
 	s.write(cfg.PageSize)
 	s.run(3 * time.Second)
 	s.syncAll()
+	s.run(10 * time.Second) // the authors hear that their writes are widespread, and forget them
 	var page run.Run
 	for _, p := range s.phones {
 		for _, it := range slices.Clone(p.RunStore().Items()) {
