@@ -15,7 +15,7 @@ import (
 // take makes the sections of a snapshot of the charts that are in use now, or have lately been written on.
 func (p Press) take(from Source) ([]*Snapshot, error) {
 	covers := p.plan.Covers()
-	shortlist, err := p.shortlist(from)
+	shortlist, named, err := p.shortlist(from)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 		case !listed[entity]:
 			left = append(left, chart)
 		case chart.last.Before(quietBefore):
-			chart.entries = nil
+			chart.entries = Chart{}
 			fallthrough
 		default:
 			inUse = append(inUse, chart)
@@ -46,7 +46,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 	add := func(charts []candidate, forCare bool) error {
 		for _, chart := range charts {
 			ok := true
-			if len(chart.entries) < chart.size {
+			if chart.entries.Len() < chart.size {
 				if chart, ok, err = candidateOf(chart.entity, forCare, covers, from); err != nil {
 					return err
 				}
@@ -67,7 +67,7 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 	if err := add(withFewOutlines(partners), false); err != nil {
 		return nil, err
 	}
-	if from.Complete {
+	if from.Complete && named {
 		taken[0].Shortlist = withNeededTallies(shortlist, taken)
 	}
 	return taken, nil
@@ -78,7 +78,8 @@ func (p Press) take(from Source) ([]*Snapshot, error) {
 func partnersOf(sections []*Snapshot, covers event.Spans, from Source) (partners []candidate, _ error) {
 	named := map[event.Entity]bool{}
 	for _, s := range sections {
-		for entity, entries := range s.Charts {
+		for entity, chart := range s.Charts {
+			entries := chart.Entries()
 			for i := range entries {
 				for _, other := range entries[i].Entities {
 					if !census.SameType(from.Care, entity, other) && from.Care.HasSpellings(other) {
@@ -115,12 +116,16 @@ func withNeededTallies(list *census.Shortlist, sections []*Snapshot) *census.Sho
 	return list
 }
 
-// shortlist adds to the charts in use those of the pages that the snapshot does not cover, and of today's.
-func (p Press) shortlist(from Source) (*census.Shortlist, error) {
-	list := new(from.Shortlist)
+// shortlist adds to the charts in use those of the pages that the snapshot does not cover, and of today's. It reports
+// whether it could name all of the former. If not, the list must not be passed on.
+func (p Press) shortlist(from Source) (list *census.Shortlist, named bool, _ error) {
+	list = new(from.Shortlist)
 	list.InUse = slices.Clone(list.InUse)
 	beyond, errBeyond := chartsAmong(p.plan.extent.Minus(p.plan.Covers()), from)
 	lately, errLately := chartsAmong(from.Lately, from)
+	if lately == nil {
+		list.Since = 0
+	}
 	for i, line := range list.InUse {
 		if beyond[line.Entity] {
 			list.InUse[i].Tally = census.Tally{}
@@ -133,10 +138,13 @@ func (p Press) shortlist(from Source) (*census.Shortlist, error) {
 		delete(lately, entity)
 	}
 	list.Lately = slices.SortedFunc(maps.Keys(lately), census.CompareEntities)
-	return list, errors.Join(errBeyond, errLately)
+	return list, beyond != nil, errors.Join(errBeyond, errLately)
 }
 
-// chartsAmong is the entities of the pages that have any of some positions.
+// mostNamed is more charts than the busiest day has, and than a snapshot has room for.
+const mostNamed = 1 << 17
+
+// chartsAmong is the entities of the pages that have any of some positions, or nil if they are too many to name.
 func chartsAmong(set event.Spans, from Source) (map[event.Entity]bool, error) {
 	charts := map[event.Entity]bool{}
 	for _, page := range set.Pages() {
@@ -145,7 +153,9 @@ func chartsAmong(set event.Spans, from Source) (map[event.Entity]bool, error) {
 			return nil, err
 		}
 		for _, entity := range entities {
-			charts[entity] = true
+			if charts[entity] = true; len(charts) > mostNamed {
+				return nil, nil
+			}
 		}
 	}
 	delete(charts, event.WrapperChart)
@@ -164,20 +174,22 @@ func candidateOf(entity event.Entity, inUse bool, covers event.Spans, from Sourc
 		return candidate{}, false, err
 	}
 	chart := candidate{entity: entity, last: c.last}
+	var entries []event.Entry
 	if !c.cut {
-		chart.entries, ok = marked(c.entries, from.Care.Carry(entity, c.entries, inUse), from.Care)
+		entries, ok = marked(c.entries, from.Care.Carry(entity, c.entries, inUse), from.Care)
 		chart.Depth = census.Outline
-		if inUse || len(chart.entries) == c.count {
+		if inUse || len(entries) == c.count {
 			chart.Depth = census.ForCare
 		}
 	}
 	if !ok {
-		chart.entries, ok = marked(c.entries, make([]bool, len(c.entries)), from.Care)
+		entries, ok = marked(c.entries, make([]bool, len(c.entries)), from.Care)
 		chart.Depth = census.Essentials
 	}
-	chart.outline = countOutline(chart.entries, from.Care)
-	chart.size, chart.Omitted = len(chart.entries), c.count-len(chart.entries)
-	return chart, ok, nil
+	chart.outline = countOutline(entries, from.Care)
+	chart.size, chart.Omitted = len(entries), c.count-len(entries)
+	chart.entries, err = newChart(entries)
+	return chart, ok && err == nil, nil
 }
 
 // countOutline is about how many of some entries a chart's outline has.
@@ -238,7 +250,7 @@ func (c *covered) shorten(entity event.Entity, care census.Care) (weight int) {
 	return weight
 }
 
-// marked copies the entries that are marked, are essential, or are not routine, as a move is not. It fails if one of the
+// marked gives the entries that are marked, are essential, or are not routine, as a move is not. It fails if one of the
 // first two sorts has no body, or if they are too many for a snapshot.
 func marked(history []event.Entry, marks []bool, care census.Care) (entries []event.Entry, ok bool) {
 	bodies := 0
@@ -248,7 +260,6 @@ func marked(history []event.Entry, marks []bool, care census.Care) (entries []ev
 			return nil, false
 		}
 		if needed || e.Body != nil && !care.Routine(e.Kind) && !care.Attachment(e.Kind) {
-			e.Body = bytes.Clone(e.Body) // it lies in a larger buffer, which would stay in memory with it
 			entries = append(entries, e)
 			bodies += len(e.Body)
 		}

@@ -186,7 +186,7 @@ func (x *Index) searchDonation(ctx context.Context, q Question) (Answer, error) 
 	answer := newAnswer(view)
 	listed := map[event.ID]bool{} // a bag is given under each of its labels
 	for _, label := range labels {
-		site, _ := base.Within(read, clinic.Need{})
+		site, _ := base.Within(holding(ctx, read, view.Kin), clinic.Need{})
 		bags, err := site.Blood().Bags(label)
 		if err != nil {
 			return answer, err
@@ -218,11 +218,14 @@ func labelsOf(view View, asked string) ([]string, error) {
 		return labels, nil
 	}
 	number, met := blood.LocalDonation(asked), map[string]bool{blood.DonationOf(asked): true}
-	for entity, err := range view.Entities() {
+	isProduct := func(e event.Entity) bool {
+		return record.TypeOf(e) == record.UnitType && blood.IsProductOf(e.Key, number)
+	}
+	for entity, err := range view.EntitiesWhere(isProduct) {
 		if err != nil {
 			return nil, err
 		}
-		if record.TypeOf(entity) == record.UnitType && !met[blood.DonationOf(entity.Key)] && blood.IsProductOf(entity.Key, number) {
+		if !met[blood.DonationOf(entity.Key)] {
 			met[blood.DonationOf(entity.Key)] = true
 			labels = append(labels, entity.Key)
 		}
