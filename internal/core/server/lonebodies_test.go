@@ -40,7 +40,7 @@ func scrapSiteOf(t *testing.T, cfg server.Config, scraps ...scrap) (*site, []*me
 	s.write(cfg.PageSize)
 	s.run(3 * time.Second)
 	s.syncAll()
-	s.run(10 * time.Second) // the authors hear that their writes are widespread, and forget them
+	s.letAuthorsForget()
 	var page run.Run
 	for _, p := range s.phones {
 		for _, it := range slices.Clone(p.RunStore().Items()) {
@@ -58,6 +58,9 @@ func scrapSiteOf(t *testing.T, cfg server.Config, scraps ...scrap) (*site, []*me
 	}
 	return s, disks
 }
+
+// letAuthorsForget has pings tell the phones that syncs have spread their writes. Until then they could bring those back from memory.
+func (s *site) letAuthorsForget() { s.run(10 * time.Second) }
 
 // expectCopied lets a site settle, and gives how many events it has.
 func (s *site) expectCopied() int {

@@ -22,6 +22,7 @@ func TestAnOrderIsNotDueInARebuildWhileAnAbsentPageMayHaveItsDose(t *testing.T) 
 		s.writeOn(s.phones, page-1)
 	}
 	s.syncAll()
+	s.letAuthorsForget()
 	first := s.phones[0]
 	for _, it := range slices.Clone(first.RunStore().Items()) {
 		if it.Span.From > page && it.Span.To <= 2*page {

@@ -32,6 +32,7 @@ func TestWaitingForPhonesCostsNoMemoryForEachHole(t *testing.T) {
 	for range 4 {
 		s.syncAll()
 	}
+	s.letAuthorsForget()
 	s.pass(25 * time.Hour)
 	s.expectNothingReadable()
 
