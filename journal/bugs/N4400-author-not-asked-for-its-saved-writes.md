@@ -6,12 +6,16 @@
 
 **Cause.** An author remembers its saved writes until syncs have spread them. It stored and listed them only once it had itself been some time without a server. A phone that slept through the outage, or whose server was replaced at once, never had been.
 
-**Fix.** It also stores them at the first welcome on a link, if they were saved in another term. They are listed ahead of its report, so the server does not count it as heard until it has them. A later term on the same link is the same server, and costs nothing.
+**Fix.** On each new link it notes those that were saved in another term, and stores and lists them once that server says that it is not rebuilding. The server asks for those that it lacks. Until then, which is a ping later, it lists them as missing.
 
-**What failed first.** The first draft offered a revoked server's stamps at once too. They then got new positions, though their keepers were about to bring the old ones, and the tests of review failed. Such a write now waits two minutes, and is offered only if the roster does not by then list it for review.
+**What failed first.**
+
+- Offered at the welcome, they were fetched beside the pages that had them, and an opened chart waited for the whole history.
+- A revoked server's stamps, offered at once, got new positions though their keepers were about to bring the old ones. Such a write now waits until it is accepted, or for two minutes if the roster does not list it for review.
+- The simulator then found two answers: a write that was accepted after its turn went to a second replacement, and not to the first.
 
 **Test.** `TestAnAuthorThatMissedTheOutageStillReturnsItsSavedWrites` got none of six writes back without the fix.
 
-**Cost.** After a quick restart each recent author signs, stores and lists its last minutes' writes, as it already did after any longer outage.
+**Cost.** After a quick restart each recent author signs, stores and lists its last minutes' writes, as it already did after any longer outage. Three of the server's fixtures, which strip every copy of a page, now first let its authors forget it.
 
 **Not changed.** They are in memory until then, so an app that is closed first no longer has them.

@@ -24,10 +24,10 @@ type savedOffer struct {
 	voidAt time.Duration  // those at void positions wait until then; it is zero until the rebuild is over
 }
 
-// beginSavedOffer follows a welcome.
+// beginSavedOffer follows a welcome. A strict phone stores nothing for the sake of a raid.
 func (p *Phone) beginSavedOffer() {
 	l, u := p.link, &p.outbox.unspread
-	if l.savedOffer.begun || l.revoked || p.durability.noRoom {
+	if l.savedOffer.begun || l.revoked || p.durability.noRoom || p.cfg.Strict {
 		return
 	}
 	u.offered = u.offered.Intersect(u.small.ids.Union(u.large.ids))
