@@ -387,9 +387,6 @@ func (p *Phone) inTerm(now clock.Now, m wire.Message) error {
 		return p.onSiteStanding(m)
 	case *wire.Synced:
 		p.onSynced(now, m)
-		if m.Standing != "rebuilding" { // a busy app may never ping
-			p.offerSaved(now)
-		}
 	case *wire.Chart:
 		return p.onChart(m, nil)
 	case *wire.Charts:

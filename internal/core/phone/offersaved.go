@@ -32,7 +32,13 @@ func (p *Phone) beginSavedOffer() {
 	}
 	u.offered = u.offered.Intersect(u.small.ids.Union(u.large.ids))
 	ofOtherTerms := u.such(func(e *event.Entry) bool { return e.Position.Term != l.term })
-	l.savedOffer = savedOffer{begun: true, due: ofOtherTerms.Minus(u.offered)}
+	l.savedOffer = savedOffer{begun: true, due: ofOtherTerms.Minus(u.offered).Minus(p.carried.IDs())}
+}
+
+// wantsWordOnRebuild reports whether the phone should ping for the sake of those writes. One whose link is never idle would not.
+func (p *Phone) wantsWordOnRebuild(now clock.Now) bool {
+	l := p.link
+	return len(l.savedOffer.due) > 0 && now.Mono-max(l.began, l.pocket.newsAt) > p.pingAfter()
 }
 
 // offerSaved follows a server's word that it is not rebuilding, and stores the writes whose time has come.

@@ -47,7 +47,8 @@ func (p *Phone) Tick(now clock.Now) {
 		if min(now.Mono-l.pinged, silence-pingAfter) > pongWithin+l.slack() || l.bypassed != 0 && l.overdue(now, l.bypassed) {
 			p.hangUp(errSilent)
 		}
-	case now.Mono-min(l.heard, l.spoke) > p.pingAfter(), l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.receiptDue()):
+	case now.Mono-min(l.heard, l.spoke) > p.pingAfter(), p.wantsWordOnRebuild(now),
+		l.unanswered > 0 && l.spoke > l.heard && l.overdue(now, l.receiptDue()):
 		l.pinged = now.Mono
 		p.send(&wire.Ping{})
 	}
