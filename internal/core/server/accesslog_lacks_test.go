@@ -12,6 +12,7 @@ import (
 	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wire"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
@@ -131,4 +132,42 @@ func TestALeaderThatComesBackAsTheSpareLeavesNoCutInTheAccessLog(t *testing.T) {
 	if got := s.loggedDetails(); !slices.Equal(got, []string{"copied", "in no segment"}) {
 		t.Errorf("the log has %q", got)
 	}
+}
+
+func TestAMirrorIsAwayByItsOwnLatestLink(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	open := func(identity trust.Server) *phone.Phone {
+		m := must(phone.OpenMirror(memstore.New(), identity, s.random))
+		s.connect(m)
+		s.run(10 * time.Second)
+		return m
+	}
+	far, spare := must(trust.NewServer(s.root, "far", 0, s.random)), must(trust.NewServer(s.root, "spare", 0, s.random))
+	mirror := open(far)
+	s.unplug(mirror)
+	before := open(spare)
+	if away := s.server.PhonesAway(); len(away) != 1 {
+		t.Errorf("with the mirror cut off and a spare connected, %q may have more", away)
+	}
+	open(far)
+	open(spare) // before its old link is known to be dead
+	s.unplug(before)
+	if away := s.server.PhonesAway(); len(away) > 0 {
+		t.Errorf("with both back, %q may have more", away)
+	}
+}
+
+func TestAMirrorWhoseLinkHasGoneSilentIsSoonAway(t *testing.T) {
+	s, _ := withRoles(t, []string{"a", "b", "c"})
+	mirror := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
+	s.connect(mirror)
+	s.run(10 * time.Second)
+	for conn, device := range s.conns {
+		if device == mirror {
+			delete(s.conns, conn)
+		}
+	}
+	s.run(15 * time.Second)
+	away := s.server.PhonesAway()
+	knownbug.Expect(t, "N4363", len(away) == 1, "%q may have more", away)
 }
