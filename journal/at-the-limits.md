@@ -38,6 +38,13 @@ The three with a bad channel or a large site ran on a shared machine, at a load 
 | `two-days-dark` | 44 of its 48 hours, in 74 minutes on 8 cores. The phones carried 17 million copies, and were still copying every write after 18 of them were destroyed. It had 34 GB when a second drill on the same machine had it killed. That was our mistake: alone, it might have finished. |
 | `outage-2000` | Its outage began, on 32 cores and 62 GB. The 2,000 apps took 54 GB, and the process then stood still for 20 to 70 s at a time, so we stopped it. |
 
+## The main job afterwards
+
+`ridgeback-wifi` was played once on seed 73019, with most of this round's fixes, on 24 cores beside `two-days-dark`. It lost nothing, had care ready after 57 s and settled after 85, in 670 MiB.
+But in the outage's last 20 s, records were seen after 34 s at p99, where the earlier build took 3 to 6. The air was only 61% full, and hubs were holding calls back. The drill's process was also stalling for a second or two, on a machine that was nearly out of memory.
+
+To tell those apart, both builds then ran side by side on 12 cores each, with 150,000 events and 6 minutes of outage. Seen took 2.6 s on `9dc95739` and 3.4 on the new, and copied 1.3 and 1.9. That is one run each, and does not rule out that hubs now hold back too much after a stall.
+
 ## With real processes
 
 An independent tester (a model) ran 180 of `phone run` on loopback, on 8 shared cores, and killed the server under load. Nothing was lost, doubled or reordered. These phones have no screens and no radio.
