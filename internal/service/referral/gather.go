@@ -166,7 +166,7 @@ func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted boo
 		return stays.ShowsPresence(r) && r.CareTime() > last.CareTime()+record.CloseCare.Milliseconds()
 	}
 	stands := last != nil && !slices.ContainsFunc(p.LastStay.Records, caredFor)
-	if p.Discharged != "" || stands && (last.Field(fieldOneFile) != "true" || last.Field("to") == cover.Letter.To) {
+	if p.Discharged != "" || stands && (last.Field(fieldOneFile) != "true" || last.Field("to") == cover.To) {
 		return "", event.Write{}, false
 	}
 	l := cover.Letter
