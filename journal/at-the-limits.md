@@ -79,3 +79,7 @@ The server that once failed every request for 35 s after a pause was not seen ag
 
 - That old text waited because each picture had its page decoded again. The ledger's queue was empty all that time. A line of the planner's state each 2 s showed the cause in one run, after two readings of the code had missed it.
 - That stopping the snapshots would speed the pictures. The air went to syncs and new shares instead, and fewer pictures had come after 320 s: 266, against 438.
+
+## The questions that were left
+
+Does `two-days-dark` finish when it has its memory? And what makes records late at the end of Ridgeback's outage, which only the full size shows? Each needs cores that nothing else is using, and one machine of 32 holds both.
