@@ -7,7 +7,7 @@
 **Cause.** A move was saved in the server's last seconds. The app had it only as a post, with no position. The discharge came from a command-line phone, which says what it had seen only by positions. So the two seemed to be written unknown to each other, and a disputed discharge ends nothing.
 An app names the record that it replaces by id, so three drafts of the test, whose discharge came from an app, passed.
 
-**Fix.** Where a chart has an alert and posts, the app asks its hub for the unread positions that some of those posts had seen and others had not. To fetch each post's stamp at once would take the air from first copies at the start of every outage.
+**Fix.** Where an alert names several posts, the app asks its hub for the unread positions that some of those had seen and others had not. [N4620](N4620-a-search-for-stamps-fills-the-air.md) narrowed it to that. To fetch each post's stamp at once would take the air from first copies at the start of every outage.
 
 **Test.** `TestAMoveFromAServersLastSecondsDisputesNoDischargeThatFollowedIt`.
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -57,7 +58,7 @@ func (a *App) seekPositions(positions event.Spans) {
 	}
 }
 
-// seekStampsUnderAlerts fetches the stamps that a server gave, in its last seconds, to posts on charts that have an alert.
+// seekStampsUnderAlerts fetches the stamps that a server gave, in its last seconds, to posts that an alert names.
 // A later record may name such a post only by its position. Until that is known here, the two seem to disagree.
 func (a *App) seekStampsUnderAlerts() {
 	const most = 2048 // half a minute of a busy site
@@ -65,12 +66,19 @@ func (a *App) seekStampsUnderAlerts() {
 		return
 	}
 	a.sought.alerts = time.Now()
-	if who := a.open.patient; who != nil && len(who.Alerts) > 0 {
-		a.seekPositions(a.files().SeenBetweenPosts(a.open.entities, most))
+	seek := func(chains []event.Entity, alerts []record.Alert) {
+		for _, alert := range alerts {
+			if len(alert.Events) > 1 {
+				a.seekPositions(a.files().StampsBetween(chains, alert.Events, most))
+			}
+		}
+	}
+	if who := a.open.patient; who != nil {
+		seek(a.open.entities, who.Alerts)
 	}
 	for _, chart := range a.files().Posted() {
 		if l := a.board.Lines[chart]; len(l.Alerts) > 0 {
-			a.seekPositions(a.files().SeenBetweenPosts(l.chains(), most))
+			seek(l.chains(), l.Alerts)
 		}
 	}
 }

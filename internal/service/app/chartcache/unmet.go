@@ -25,20 +25,21 @@ func (c *Cache) Unmet(entity event.Entity, most int) event.Spans {
 	return lastOf(after(searched, c.Card(entity).Vouched).Minus(read), most)
 }
 
-// SeenBetweenPosts gives up to so many unread positions that some unstamped records of a chart had seen, and others had not.
-// If one of them names another by its stamp, that stamp is among these.
-func (c *Cache) SeenBetweenPosts(chains []event.Entity, most int) event.Spans {
+// StampsBetween gives the unread positions at which some unstamped records of a chart may have seen one another. It looks only
+// among the last so many that any had seen, and only for the stamp of a record that a server may have saved.
+func (c *Cache) StampsBetween(chains []event.Entity, records []event.ID, most int) event.Spans {
 	var byAny event.Spans
 	var least *event.Position
 	for _, chain := range chains {
 		stamps := c.stamps(chain)
 		for i := len(stamps) - 1; i >= 0 && stamps[i].Position.Seq == 0; i-- {
-			seen := stamps[i].Seen.All.Union(stamps[i].Seen.Essential)
-			var last event.Position
-			if len(seen) > 0 {
-				last = seen[len(seen)-1].Last()
+			e := &stamps[i]
+			if !slices.Contains(records, e.ID) {
+				continue
 			}
-			if byAny = byAny.Union(seen); least == nil || last.Before(*least) {
+			byAny = byAny.Union(e.Seen.All).Union(e.Seen.Essential)
+			mayBeSaved := !e.Fields.WrittenWhile(event.NoServer) || e.Time <= c.asOf
+			if last := e.Seen.Last(); mayBeSaved && (least == nil || last.Before(*least)) {
 				least = &last
 			}
 		}
@@ -46,7 +47,7 @@ func (c *Cache) SeenBetweenPosts(chains []event.Entity, most int) event.Spans {
 	if least == nil {
 		return nil
 	}
-	return lastOf(after(byAny, *least).Minus(c.read.Held.Whole), most)
+	return lastOf(after(byAny, *least), most).Minus(c.read.Held.Whole)
 }
 
 // lastOf gives up to so many of the last of some positions.
