@@ -16,4 +16,4 @@
 
 **Cost.** A divided site's first list comes once all its phones are timed: about 9 s on an idle channel. Until then phones use the last server's list. A slow phone costs one more timing, and a fast one on a busy channel one fewer.
 
-**Left.** N4303: a hub of a divided site whose radio turns slow after it was timed does not step down. See the journal entry above.
+**Left.** [N4303](N4303-a-cells-slow-hub-stays.md): a hub of a divided site whose radio turns slow after it was timed does not step down.
