@@ -285,10 +285,8 @@ func (b *board) tryFold(site clinic.Site, entity event.Entity, ward string, file
 			if followed && (s.Place.Ward != "" || !b.outlivesChart(s, files)) {
 				b.putPatient(s, ward, files)
 			}
-			if s.MergedInto == "" {
-				files.Relabel(s, namings(s, family))
-			}
 		}
+		relabel(family, files)
 		return b.recheckUnits(site, b.tied[entity], files)
 	}
 	return nil
@@ -400,6 +398,15 @@ func namings(s clinic.Summary, family map[string]clinic.Summary) map[string]iden
 		all[key] = naming
 	}
 	return all
+}
+
+// relabel puts a family's cards right from its folded charts.
+func relabel(family map[string]clinic.Summary, files *chartcache.Cache) {
+	for _, s := range family {
+		if s.MergedInto == "" {
+			files.Relabel(s, namings(s, family))
+		}
+	}
 }
 
 // concerns reports whether a ward has the patient, has alerts left about them, or may be one of two that claim them.

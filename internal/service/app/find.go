@@ -43,7 +43,10 @@ func (a *App) find(text string) Found {
 	found := a.search(text)
 	var charts []event.Entity
 	for _, match := range found.Matches {
-		charts = append(charts, patient(match.Key))
+		charts = append(append(charts, patient(match.Key)), a.files().Kin(patient(match.Key))...)
+	}
+	if a.relabelPosted(charts) {
+		found = a.search(text)
 	}
 	if a.glanceAt(charts) {
 		found.Lacks = withCaution(phrase.Say("board.catchingUp"), found.Lacks)

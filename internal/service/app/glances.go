@@ -41,6 +41,23 @@ func (a *App) glanceAt(charts []event.Entity) (stale bool) {
 	return stale || a.lacksNamedOn(engine, followed...)
 }
 
+// relabelPosted puts right the cards of those of some charts that have posts, and that neither the board nor a server's list
+// will. A card takes each move as it arrives, though it may be planned, late or struck. It reports whether there were any.
+func (a *App) relabelPosted(charts []event.Entity) (some bool) {
+	if serving(a.host.Status()) {
+		return false
+	}
+	for _, chart := range charts {
+		if !a.files().HasPosts(chart) || a.board.shows(chart) {
+			continue
+		}
+		family, _ := a.site().Family(chart.Key) // reading the chart cache cannot fail
+		relabel(family, a.files())
+		some = true
+	}
+	return some
+}
+
 // current gives the charts that are still on a screen, and forgets the rest.
 func (g glances) current() map[event.Entity]bool {
 	maps.DeleteFunc(g, func(_ event.Entity, drawn time.Time) bool { return since(drawn) > otherWardsKept })

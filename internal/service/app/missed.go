@@ -76,9 +76,13 @@ func (a *App) seekStampsUnderAlerts() {
 	if who := a.open.patient; who != nil {
 		seek(a.open.entities, who.Alerts)
 	}
+	glanced := a.glances.current()
 	for _, chart := range a.files().Posted() {
 		if l := a.board.Lines[chart]; len(l.Alerts) > 0 {
 			seek(l.chains(), l.Alerts)
+		} else if glanced[chart] && !a.board.shows(chart) {
+			who, _ := a.site().Summary(chart.Key) // reading the chart cache cannot fail
+			seek(who.Chains, who.Alerts)
 		}
 	}
 }

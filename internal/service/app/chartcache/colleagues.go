@@ -63,6 +63,9 @@ func (c *Cache) hasOnlyPosts(card *Card) bool {
 // Posted lists the charts that may have colleagues' records with no stamp.
 func (c *Cache) Posted() []event.Entity { return slices.Collect(maps.Keys(c.read.Posted)) }
 
+// HasPosts reports whether a chart is among those.
+func (c *Cache) HasPosts(entity event.Entity) bool { return c.read.Posted[entity] }
+
 // NoteOwnPost records that one of the phone's own writes was filed as a post.
 func (c *Cache) NoteOwnPost(id event.ID) {
 	c.read.OwnPosts = c.read.OwnPosts.Union(stretch.RangesOf(stretch.Only(id)))
