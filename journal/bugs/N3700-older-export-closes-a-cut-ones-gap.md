@@ -11,6 +11,6 @@ A site that takes a cut file counts those as missing, and each closes only when 
 
 Comparing the two files' last lines would not do: the morning's may go past the cut, and still stop short of the end.
 
-**Tests.** `TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne`, `TestACutRescueNamesAllThatItLacks`, `TestAShorterExportDoesNotCloseTheGapOfADamagedDisk`.
+**Tests.** `TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne`, `TestACutRescueNamesAllThatItLacks`.
 
 **Cost.** An export's first line changes as the history grows. It names at most 50 terms and 200 ranges of writes; those beyond are covered only by the made-up position.

@@ -14,4 +14,6 @@
 
 **Tests.** `TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk`, which failed before, `TestARescueIsDatedByAllButTwoOfItsSitesPhones` and `TestAPhonesFolderIsAsOldAsItsFiles`. In `TestAShorterExportDoesNotCloseTheGapOfADamagedDisk`, both files are now later rescues, so that only their length differs.
 
+**Since then.** The dating of rescues has been taken out, with its tests: see [N4364](N4364-a-backup-that-has-run-passes-for-new.md).
+
 **Cost.** Rescue files have format 6. No server's export closes such a gap, even one that has everything, so rebuild a site before you import it elsewhere. A backup that is copied again without its files' times passes for new.

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	engine "lifeboat/internal/core/phone"
-	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
 	"lifeboat/internal/service/rescue/bundle"
@@ -131,7 +130,7 @@ func (s *site) rescueFile(name string) string {
 	defer st.Close()
 	p, err := engine.Open(st, engine.Config{})
 	check(s.t, err)
-	file, err := bundle.RescueFile(p, clock.System()(), rand.Reader)
+	file, err := bundle.RescueFile(p, rand.Reader)
 	check(s.t, errors.Join(err, os.WriteFile(s.path(name+".rescue"), file, 0o600)))
 	return s.path(name + ".rescue")
 }

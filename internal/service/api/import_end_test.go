@@ -117,8 +117,10 @@ func TestOnlyAnExportThatGoesAsFarClosesTheGapOfACutOne(t *testing.T) {
 
 var damagedBy = formerTime + 60_000
 
-func rescuedAsOf(at int64, lines []string) []string {
-	return marked(append([]string{string(export.Gaps{RescuedAsOf: at}.AddTo([]byte(lines[0])))}, lines[1:]...)...)
+// rescuedLater is a rescue whose phones have all run since the damaged disk was read, as builds before 0.9.0 could say.
+func rescuedLater(lines []string) []string {
+	first := strings.Replace(lines[0], "{", fmt.Sprintf(`{"rescued_as_of":%d,`, damagedBy+1000), 1)
+	return marked(append([]string{first}, lines[1:]...)...)
 }
 
 // stampedLater is a note from after the damaged disk was read.
@@ -140,17 +142,18 @@ func notesOfATerm(n int) (lines []string) {
 	return lines
 }
 
-func TestAShorterExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
+// Phones that were restored from old backups give the same file as phones that were there to the end.
+func TestNoRescueClosesTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, server.Config{})
 	s.importLines(fromDamagedDisk(notesOfATerm(3))...)
-	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(2))...)
-	s.expectFormerGaps("after a shorter export", true)
-	s.importLines(rescuedAsOf(damagedBy, notesOfATerm(4))...)
-	s.expectFormerGaps("after a longer one", false)
+	for _, notes := range []int{2, 3, 4} {
+		s.importLines(rescuedLater(notesOfATerm(notes))...)
+		s.expectFormerGaps(fmt.Sprintf("after a rescue of %d notes", notes), true)
+	}
 }
 
-// Nothing in a damaged disk's export says how much it lost, so only a file from after the loss can have all of that.
+// Nothing in a damaged disk's export says how much it lost, so no other file can show that it has all of that.
 func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	t.Parallel()
 	s, all := newSite(t, 3, server.Config{}), notesOfATerm(5)
@@ -158,8 +161,6 @@ func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	s.expectFormerGaps("after the damaged disk's export", true)
 	s.importLines(marked(all[:3]...)...)
 	s.expectFormerGaps("after an older export", true)
-	s.importLines(rescuedAsOf(damagedBy-1, all[:4])...)
-	s.expectFormerGaps("after an older rescue", true)
 	s.importLines(marked(append(all[:4:4], stampedLater(2, 1))...)...)
 	s.expectFormerGaps("after a later export, whose server may not have heard the phones that have the rest", true)
 
@@ -168,9 +169,6 @@ func TestAnOlderExportDoesNotCloseTheGapOfADamagedDisk(t *testing.T) {
 	next.importLines(slices.Collect(strings.Lines(s.do(request{path: v1 + "export?partial"}).Body.String()))...)
 	next.importLines(marked(all[:4]...)...)
 	next.expectFormerGaps("at a third site, after an older export", true)
-
-	s.importLines(rescuedAsOf(damagedBy, append(all, stampedLater(2, 1)))...)
-	s.expectFormerGaps("after a later rescue", false)
 }
 
 func TestAnArchiveCanBeImported(t *testing.T) {

@@ -38,8 +38,6 @@ type Gaps struct {
 	Unnamed []event.Position `json:"missing_unnamed"`
 	// DamagedBy is when a server's damaged disk was read, in Unix milliseconds. Whatever it lost was written before that.
 	DamagedBy int64 `json:"damaged_by"`
-	// RescuedAsOf is a time at which a rescue's phones had everything that was safe.
-	RescuedAsOf int64 `json:"rescued_as_of"`
 	// FormerWrites is the same for the made-up terms in Inherited.
 	FormerWrites []StoodFor `json:"former_missing_writes"`
 	// Through is the last position that the file has in each of its last terms, and Unplaced its writes that have none.
@@ -155,7 +153,7 @@ func (g Gaps) AddTo(b []byte) []byte {
 	b = appendList(b, "former_missing_through", g.Inherited, jsontext.AppendPosition)
 	b = appendPairs(b, "missing_writes", g.Writes, jsontext.AppendID)
 	b = appendList(b, "missing_unnamed", g.Unnamed, jsontext.AppendPosition)
-	b = appendTime(appendTime(b, "damaged_by", g.DamagedBy), "rescued_as_of", g.RescuedAsOf)
+	b = appendTime(b, "damaged_by", g.DamagedBy)
 	b = appendList(b, "export_through", g.Through, jsontext.AppendPosition)
 	b = appendPairs(b, "export_unplaced", g.Unplaced, jsontext.AppendID)
 	b = appendList(b, "former_missing_writes", g.FormerWrites, appendJSON)

@@ -11,13 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/run/runtest"
 	"lifeboat/internal/format/stretch"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
@@ -213,25 +211,4 @@ func TestAnEnrolmentThatHasOnlyItsKeysIsNotTakenForABlankOne(t *testing.T) {
 	if report, err := verify.Folder(laptop, nil); err != nil || len(report.Damage) != 1 {
 		t.Errorf("with no later enrolment copied, verify gives %+v and %v", report, err)
 	}
-}
-
-func TestAPhonesFolderIsAsOldAsItsFiles(t *testing.T) {
-	dir, lastRan := t.TempDir(), time.UnixMilli(1_700_000_000_000)
-	enrolIn(t, dir, trust.Key{1}, 1)
-	files, err := filepath.Glob(filepath.Join(dir, "phone", "*"))
-	must(t, err)
-	for _, file := range files {
-		must(t, os.Chtimes(file, lastRan, lastRan))
-	}
-	if b, err := readPhone(dir, gatherConsent([]string{dir}, nil)); err != nil || b.Made != lastRan.UnixMilli() {
-		t.Errorf("it is dated %d: %v", b.Made, err)
-	}
-}
-
-func TestAFolderThatHasMetNoServerIsNoNewerForHavingRun(t *testing.T) {
-	dir := t.TempDir()
-	enrolIn(t, dir, trust.Key{1}, 1)
-	b, err := readPhone(dir, gatherConsent([]string{dir}, nil))
-	must(t, err)
-	knownbug.Expect(t, "N4364", b.Made == 0, "it is dated %d", b.Made)
 }

@@ -96,7 +96,7 @@ func (s *Survey) noteUnplaced(ids stretch.Ranges, number uint32) {
 
 // restsBrought picks the gaps that stand for the rest of an earlier file, where this one is a whole export that goes as far as
 // that one was known to go: to the end of its last term, and through every position that is still missing.
-// Nothing says how far a damaged disk went, and no server's export says which phones were heard, so it then takes a later rescue.
+// Nothing says how far a damaged disk went, so no file closes its gap: even a later one may come from restored phones.
 // A rest that came through another site stays open, since that site's export does not say how far it was known to go.
 func (s *Survey) restsBrought(gaps event.Spans, imports *roster.Roster) (brought event.Spans) {
 	if s.End != EndWhole || len(s.Unnamed) > 0 {
@@ -112,7 +112,7 @@ func (s *Survey) restsBrought(gaps event.Spans, imports *roster.Roster) (brought
 	for _, own := range s.Extent {
 		rest := gaps.OfTerm(export.RestAfter(own.Term).Term)
 		earlier := imports.ImportedWith(rest)
-		if len(earlier) == 0 || s.RescuedAsOf < imports.DamagedBy(rest) {
+		if len(earlier) == 0 || imports.DamagedBy(rest) != 0 {
 			continue
 		}
 		if beyond := earlier.Minus(accounted); len(beyond.Intersect(gaps))+len(beyond.OfTerm(own.Term)) == 0 {

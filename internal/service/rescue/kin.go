@@ -52,9 +52,9 @@ type Survey struct {
 	HasLinks          bool                  // some line says what its phone's boot followed
 	// Unnamed is the made-up positions of the Extent that stand for losses of unknown size.
 	Unnamed event.Spans `json:",omitempty"`
-	// These are as in export.Gaps.
-	DamagedBy, RescuedAsOf int64 `json:",omitempty"`
-	End                    End
+	// DamagedBy is as in export.Gaps.
+	DamagedBy int64 `json:",omitempty"`
+	End       End
 	// Partial is the operator's word to take a file that was cut.
 	Partial bool
 	// AsNew is the operator's word that the site's own events may get new positions, where their pages are absent.
@@ -88,7 +88,6 @@ func SurveyOf(file io.Reader) (Survey, error) {
 	var marks marksMet
 	var unplaced, promised stretch.Ranges
 	var highest, lastStamped event.Term
-	var lastStamp int64
 	for line, err := range Lines(file) {
 		if err != nil {
 			return Survey{}, err
@@ -113,7 +112,6 @@ func SurveyOf(file io.Reader) (Survey, error) {
 		survey.HasLinks = survey.HasLinks || line.linked
 		survey.noteExtent(&line, reached)
 		survey.DamagedBy = max(survey.DamagedBy, line.gaps.DamagedBy)
-		survey.RescuedAsOf, lastStamp = max(survey.RescuedAsOf, line.gaps.RescuedAsOf), max(lastStamp, line.Stamped*1000)
 		if line.ForReview {
 			survey.ForReview++
 		} else {
@@ -136,9 +134,6 @@ func SurveyOf(file io.Reader) (Survey, error) {
 				survey.add(name, entity.Key, line)
 			}
 		}
-	}
-	if survey.DamagedBy != 0 { // the clock that dated it may have been slow
-		survey.DamagedBy = max(survey.DamagedBy, lastStamp+1)
 	}
 	survey.Positions, survey.Former = event.SpansOf(positions...), event.SpansOf(former...).FromStart()
 	survey.Stamps, survey.ReviewStamps = event.SpansOf(stamps...), event.SpansOf(reviewStamps...)

@@ -39,7 +39,6 @@ func (h *History) WriteLines(w io.Writer) error {
 		return err
 	}
 	gaps := export.GapsOf(h.Missing.Minus(h.view.Returned()), h.roster.FormerExtent().Minus(h.view.Returned()), omitted)
-	gaps.RescuedAsOf = h.asOf
 	if len(h.Unnamed) > 0 {
 		gaps.Unnamed = []event.Position{{Term: export.MadeUpTerm(h.omitted.NextTerm, h.Unnamed), Seq: 1}}
 	}

@@ -32,7 +32,6 @@ type History struct {
 	review   []event.Entry
 	omitted  history.Omitted
 	intruded []event.ID // in order: they are in the history, and await review there
-	asOf     int64
 	unsent   event.Term // of the writes that no server stamped
 }
 
@@ -84,7 +83,7 @@ func (p *Pool) Merge() (*History, error) {
 	forReview = p.withoutRejected(notIn(l, withUnstamped(forReview, queue.Events(), l.Next())))
 	slices.SortFunc(p.report.Aside, event.ID.Compare)
 	p.report.Aside = slices.Compact(p.report.Aside)
-	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded, asOf: p.asOf()}
+	h := &History{Report: p.report, view: l.View(), roster: p.roster, unsent: unsent, intruded: intruded}
 	if len(p.HolderKeys) > 0 || p.roster.Phones() == 1 {
 		h.noteKeys = p.roster.NoteKeys()
 	}

@@ -131,21 +131,3 @@ func TestLinesNameTheFirstBadOne(t *testing.T) {
 		}
 	}
 }
-
-func TestARescueIsDatedByAllButTwoOfItsSitesPhones(t *testing.T) {
-	site := runtest.NewSite(t, 1, "amal", "bea", "chen", "dara")
-	page := site.Stamp(site.Write(0, "a"))
-	for want, times := range map[int64][]int64{0: {900}, 700: {900, 700}, 800: {900, 100, 800, 200}} {
-		var phones []bundle.Bundle
-		for i, made := range times {
-			phones = append(phones, phoneOf(site, i, nil, page))
-			phones[i].Made = made
-		}
-		_, export, _ := merge(t, phones...)
-		for line, err := range Lines(strings.NewReader(export)) {
-			if must(t, err); line.gaps.RescuedAsOf != want {
-				t.Errorf("files made at %v give a rescue as of %d, and not %d", times, line.gaps.RescuedAsOf, want)
-			}
-		}
-	}
-}

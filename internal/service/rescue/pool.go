@@ -42,7 +42,6 @@ type Pool struct {
 	checkpoints []checkpoint.Issue
 	sections    []directory.Part                // of snapshots
 	read        map[event.PhoneID]trust.Lineage // by line: the kit in force on it
-	made        map[event.PhoneID]int64         // by line: see bundle.Bundle
 	report      Report
 }
 
@@ -88,7 +87,6 @@ func (p *Pool) Add(b bundle.Bundle) error {
 		p.site = b.Site
 		p.roster = roster.Load(memstore.New(), b.Site)
 		p.read = map[event.PhoneID]trust.Lineage{}
-		p.made = map[event.PhoneID]int64{}
 		p.runs = map[runstore.Mark]run.Run{}
 	}
 	if b.Site != p.site {
@@ -128,7 +126,6 @@ func (p *Pool) Add(b bundle.Bundle) error {
 	p.addSections(b.Directory)
 	p.report.Aside = append(p.report.Aside, b.Aside...)
 	p.read[b.Self.Line] = b.Kit
-	p.made[b.Self.Line] = max(p.made[b.Self.Line], b.Made)
 	return nil
 }
 
@@ -173,20 +170,4 @@ func (p *Pool) noteAbsent() {
 			p.report.Lagging = append(p.report.Lagging, m.Name)
 		}
 	}
-}
-
-// asOf is a time since which all but two of the site's phones have been in use, so that one of these has whatever was safe
-// then. It is zero if there is none.
-func (p *Pool) asOf() int64 {
-	var times []int64
-	for _, m := range p.roster.Members() {
-		if !m.Revoked && !m.WrittenOff {
-			times = append(times, p.made[m.Line])
-		}
-	}
-	if len(times) == 0 {
-		return 0
-	}
-	slices.Sort(times)
-	return times[min(event.SafeCopies, len(times))-1]
 }

@@ -106,9 +106,7 @@ func readPhone(path string, consent consent) (bundle.Bundle, error) {
 	case err != nil:
 		return bundle.Bundle{}, err
 	}
-	b := bundle.Of(p)
-	b.Made = folder.LastWritten(path)
-	return b, nil
+	return bundle.Of(p), nil
 }
 
 // readNameless reads what is left of a phone whose identity is damaged. A mirror is the engine that needs none.

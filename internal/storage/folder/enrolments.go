@@ -77,15 +77,3 @@ func Alone(enrolment string) string {
 	}
 	return enrolment
 }
-
-// LastWritten is when a phone last changed its store, in Unix milliseconds, or zero if that is not known. A backup of its folder
-// is as old as that, whenever it is read.
-func LastWritten(enrolment string) (last int64) {
-	files, _ := os.ReadDir(filepath.Join(enrolment, phoneDir))
-	for _, file := range files {
-		if info, err := file.Info(); err == nil && file.Name() != "lock" { // a reader may touch that
-			last = max(last, info.ModTime().UnixMilli())
-		}
-	}
-	return last
-}

@@ -21,7 +21,7 @@ import (
 
 const (
 	magic = "lifeboat phone bundle 6\n"
-	// A file of version 5 does not say when it was made.
+	// A file of version 5 has no place for a time.
 	fifthMagic = "lifeboat phone bundle 5\n"
 	// A file of version 4 says only in words what its phone could not read.
 	fourthMagic = "lifeboat phone bundle 4\n"
@@ -56,8 +56,6 @@ type Bundle struct {
 	// Directory has its snapshot, which only the kit opens.
 	Directory []directory.Part `cbor:"-"`
 	Unread    Unread           `cbor:"-"`
-	// Made is when the phone was last known to be like this, in Unix milliseconds, or zero if that is not known.
-	Made int64 `cbor:"-"`
 }
 
 // Unread is what a phone had, and could not read from its disk. A rescue lacks it, unless other phones have it.
@@ -75,7 +73,7 @@ const unreadOutbox = " writes of the outbox cannot be read"
 type dated struct {
 	_     struct{} `cbor:",toarray"`
 	Whole whole
-	Made  int64
+	Time  int64 // nothing reads it: a late time does not show that the phone was never restored
 }
 
 // whole is all that a file of version 5 holds.
@@ -157,7 +155,7 @@ func Of(p *phone.Phone) Bundle {
 func (b Bundle) Marshal() []byte {
 	w := writes{History: history{Bundle: b, Shares: b.Shares}, Carried: b.Carried, Kit: b.Kit}
 	all := whole{Contents: contents{Writes: w, Checkpoints: b.Checkpoints, Directory: b.Directory}, Unread: b.Unread}
-	body := pack.Encode(dated{Whole: all, Made: b.Made})
+	body := pack.Encode(dated{Whole: all})
 	sum := event.Digest(body)
 	return bytes.Join([][]byte{[]byte(magic), sum[:], body}, nil)
 }
@@ -173,7 +171,7 @@ func Parse(file []byte) (Bundle, error) {
 		if ok && len(rest) >= sumSize && event.Hash(rest) == event.Digest(rest[sumSize:]) && pack.DecodeStored(rest[sumSize:], into) == nil {
 			b := w.History.Bundle
 			b.Shares, b.Carried, b.Kit = w.History.Shares, w.Carried, w.Kit
-			b.Checkpoints, b.Directory, b.Made = c.Checkpoints, c.Directory, newest.Made
+			b.Checkpoints, b.Directory = c.Checkpoints, c.Directory
 			if b.Unread = all.Unread; start != magic && start != fifthMagic {
 				b.Unread.Unnamed = slices.ContainsFunc(b.Damage, func(line string) bool { return strings.HasSuffix(line, unreadOutbox) })
 			}

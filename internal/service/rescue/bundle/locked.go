@@ -10,7 +10,6 @@ import (
 
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/format/roster"
-	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/unlock"
@@ -46,10 +45,8 @@ type lockedFile struct {
 // RescueFile is everything on a phone, locked so that it takes more than half of the site's phones to open, and never
 // more than three. Two kinds of phone write it unlocked, since their records could otherwise never be rescued: a site's
 // only phone, and one that has yet to be welcomed by a server which deals keys.
-func RescueFile(p *phone.Phone, now clock.Now, random io.Reader) ([]byte, error) {
-	b := Of(p)
-	b.Made = now.Wall
-	plain := b.Marshal()
+func RescueFile(p *phone.Phone, random io.Reader) ([]byte, error) {
+	plain := Of(p).Marshal()
 	var key unlock.RescueKey
 	if keys := p.Keys(); keys != nil {
 		for _, candidate := range keys.Rescue {

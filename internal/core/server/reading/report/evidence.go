@@ -83,7 +83,11 @@ func StandingOf(h *history.History, e Evidence) Standing {
 		st.Except = append(st.Except, fmt.Sprintf("%d missing entries that are in the mission's archive; the phones were told to erase them", erased))
 	}
 	if lacked := h.FormerGaps().Len(); lacked > 0 && st.State != Rebuilding {
-		st.Except = append(st.Except, fmt.Sprintf("%d entries of a former site that are not here; import an export that has them", lacked))
+		line := fmt.Sprintf("%d entries of a former site that are not here; import an export that has them", lacked)
+		if h.Roster.DamagedBy(h.FormerGaps()) != 0 {
+			line += ". One stands for whatever a damaged disk lost, and stays, since no file can show that it has all of that"
+		}
+		st.Except = append(st.Except, line)
 	}
 	if len(unsent.Awaited) > 0 {
 		st.Except = append(st.Except, fmt.Sprintf("%d records that others name, and that have not arrived", unsent.Awaited.Len()))
