@@ -2,9 +2,12 @@ package clinic
 
 import (
 	"cmp"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
@@ -15,7 +18,7 @@ import (
 // This file says whose silence matters to a patient: that of their ward's phones, and of others that have lately had them.
 
 // mostAttendants is how many phones are named for a patient, and how many wards. Any others are remembered together.
-const mostAttendants = 48
+const mostAttendants = abridge.AuthorsKept
 
 // These keys stand for every phone that is not named, and for every ward.
 const (
@@ -25,25 +28,21 @@ const (
 
 // Attendants are those who may give a patient a dose, besides the phones of their ward. Times are in Unix milliseconds.
 type Attendants struct {
-	Phones map[event.PhoneID]int64 // when each last recorded care, other than an observation
-	Left   map[string]int64        // when the patient last left each ward, by its stays.WardKey
-	Anyone bool                    // they are in no ward that has a phone
+	Phones    map[event.PhoneID]int64 // when each last recorded care, other than an observation
+	Observers map[event.PhoneID]int64 // when each last recorded an observation
+	Left      map[string]int64        // when the patient last left each ward, by its stays.WardKey
+	Anyone    bool                    // they are in no ward that has a phone
 }
 
 // attendants goes by the patient's outline.
 func (p person) attendants(sum Summary) Attendants {
 	site := p.family.site
 	unstaffed := func(ward string) bool { return ward == "" || site.Staffed != nil && !site.Staffed(ward) }
-	a := Attendants{Phones: map[event.PhoneID]int64{}, Left: map[string]int64{}, Anyone: unstaffed(sum.Place.Ward)}
+	a := Attendants{Phones: map[event.PhoneID]int64{}, Observers: map[event.PhoneID]int64{}, Left: map[string]int64{}, Anyone: unstaffed(sum.Place.Ward)}
 	var movedOn, corrected int64
 	for _, r := range slices.Backward(p.History) {
-		if record.Observation(r.Kind) {
-			continue
-		}
+		a.note(r)
 		at := latestTime(r)
-		if !r.ByOutsider() {
-			noteLatest(a.Phones, r.ID.Phone, at)
-		}
 		if r.Kind == record.KindCorrection {
 			corrected = max(corrected, at)
 		}
@@ -65,6 +64,36 @@ func (p person) attendants(sum Summary) Attendants {
 		noteLatest(a.Left, ward, latestTime(d.By))
 	}
 	return a
+}
+
+// TakeObservation counts the author of one more, which costs far less than folding the chart again.
+func (a *Attendants) TakeObservation(r *record.Record) {
+	observers := make(map[event.PhoneID]int64, len(a.Observers)+1)
+	maps.Copy(observers, a.Observers) // a family's summaries share the old one
+	a.Observers = observers
+	a.note(r)
+}
+
+func (a *Attendants) note(r *record.Record) {
+	switch {
+	case r.ByOutsider():
+	case record.Observation(r.Kind):
+		noteLatest(a.Observers, r.ID.Phone, latestTime(r))
+	default:
+		noteLatest(a.Phones, r.ID.Phone, latestTime(r))
+	}
+}
+
+// ToCall gives the summary by which a dose's form chooses whom to call. To call every observer would take too much of a busy
+// channel, and the silence of any is soon noticed. So it keeps at most the latest, who may still be at the bedside.
+func (sum Summary) ToCall(latestObserver bool) Summary {
+	var latest int64
+	for _, at := range sum.Attendants.Observers {
+		latest = max(latest, at)
+	}
+	sum.Attendants.Observers = maps.Clone(sum.Attendants.Observers)
+	maps.DeleteFunc(sum.Attendants.Observers, func(phone event.PhoneID, at int64) bool { return !latestObserver || at < latest || phone == otherPhones })
+	return sum
 }
 
 func latestTime(r *record.Record) int64 { return max(r.Written(), r.Entry.Stamped*1000) }
@@ -89,8 +118,8 @@ func silentFrom(s silence.Silence) int64 {
 }
 
 // attendedBy reports whether a phone had lately cared for the patient when it fell silent.
-func (a Attendants) attendedBy(s silence.Silence) bool {
-	last := cmp.Or(a.Phones[s.Phone], a.Phones[otherPhones])
+func (a *Attendants) attendedBy(s silence.Silence) bool {
+	last := max(cmp.Or(a.Phones[s.Phone], a.Phones[otherPhones]), cmp.Or(a.Observers[s.Phone], a.Observers[otherPhones]))
 	return last != 0 && silentFrom(s)-last < record.DoseMatters.Milliseconds()
 }
 
@@ -144,4 +173,16 @@ func (p person) site() record.Site {
 // AwaitsPhone reports whether one of the patient's orders is in doubt until a silent phone is heard.
 func (p *Patient) AwaitsPhone() bool {
 	return slices.ContainsFunc(p.Orders, func(o drugs.Order) bool { return o.UnknownWhy == drugs.WhyUnheard })
+}
+
+// MayHoldMore gives the silences of the phones that may hold records of a patient, given the whole timeline. Time alone ends none.
+func (sum Summary) MayHoldMore(timeline []*record.Record, silences []silence.Silence) []silence.Silence {
+	first, last := int64(math.MaxInt64), int64(0)
+	for _, r := range timeline {
+		first, last = min(first, r.NoLaterThanStamp(r.Written())), max(last, latestTime(r))
+	}
+	return slices.DeleteFunc(slices.Clone(silences), func(s silence.Silence) bool {
+		longGone := !sum.InCare() && silentFrom(s)-last >= record.DoseMatters.Milliseconds()
+		return !s.OfPhones() || !sum.Concerns(s) || longGone || first > drugs.MayKnowUntil(s)
+	})
 }

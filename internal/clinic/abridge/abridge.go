@@ -183,6 +183,7 @@ func (a *abridger) choose(entries []event.Entry) []bool {
 	if a.need.Kinds == nil && record.TypeOf(a.entity) == record.PatientType {
 		a.markReadings(entries, wanted)
 		KeepAfterTies(entries, wanted)
+		KeepAuthors(entries, wanted)
 		stays.KeepWitnesses(entries, wanted, true)
 	}
 	keep := make([]bool, len(entries))
@@ -347,6 +348,19 @@ func KeepAfterTies(history []event.Entry, keep []bool) {
 			until = i + soon
 		}
 		keep[i] = keep[i] || i < until
+	}
+}
+
+// AuthorsKept is how many phones KeepAuthors marks a record of.
+const AuthorsKept = 48
+
+// KeepAuthors marks the last record of each of the latest phones to write on a chart, since any of those may give a dose.
+func KeepAuthors(history []event.Entry, keep []bool) {
+	met := map[event.PhoneID]bool{}
+	for i := len(history) - 1; i >= 0 && len(met) < AuthorsKept; i-- {
+		phone := history[i].ID.Phone
+		keep[i] = keep[i] || !met[phone]
+		met[phone] = true
 	}
 }
 

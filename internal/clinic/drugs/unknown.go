@@ -36,13 +36,21 @@ type care struct {
 	dosed bool
 }
 
-// mayBeFollowedBy reports whether a silent phone could have given the next dose. One that fell silent in use may be
-// at work where the server cannot hear it, and a colleague can bring a new order there. So only a dose ends that doubt at once.
-func (c care) mayBeFollowedBy(s silence.Silence) bool {
-	if s.InUse && !c.dosed {
-		return c.at <= s.Knew+record.DoseMatters.Milliseconds()
+// MayKnowUntil is the latest time from which a silent phone may know of an order or a patient. One that fell silent in use
+// may be at work where the server cannot hear it, and a colleague can bring a new one there.
+func MayKnowUntil(s silence.Silence) int64 {
+	if s.InUse {
+		return s.Knew + record.DoseMatters.Milliseconds()
 	}
-	return c.at <= s.Knew
+	return s.Knew
+}
+
+// mayBeFollowedBy reports whether a silent phone could have given the next dose. Only a dose ends that doubt at once.
+func (c care) mayBeFollowedBy(s silence.Silence) bool {
+	if c.dosed {
+		return c.at <= s.Knew
+	}
+	return c.at <= MayKnowUntil(s)
 }
 
 // unseenDose is the one rule for whether a reader may lack a dose that follows some care, and is due at some time. It gives

@@ -27,3 +27,8 @@ var AnyChart = event.Entity{Key: "*"}
 
 // AfterOutage stands for records from before some time, which may be on any chart and on any phone.
 func AfterOutage(ended int64) Silence { return Silence{Knew: ended, Until: ended} }
+
+// OfPhones reports whether it stands for phones that may yet be heard, and not for records that are held or lost.
+func (s Silence) OfPhones() bool {
+	return s.Held == event.Entity{} && (s.Phone != 0 || s.Knew < s.Until)
+}

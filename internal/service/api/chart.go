@@ -359,7 +359,8 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 		}
 	}
 	if c.Patient != nil {
-		if c.Patient.Doubt(doubt); c.Patient.AwaitsPhone() && !doubt.Held {
+		c.Patient.Doubt(doubt)
+		if c.Patient.AwaitsPhone() && !doubt.Held || len(c.Patient.MayHoldMore(c.timeline, doubt.Silences)) > 0 {
 			doubt.Unheard = cmp.Or(doubt.Unheard, -1)
 		}
 	}

@@ -49,6 +49,7 @@ func withAnUnsentWriteNamed(t *testing.T) (_ *site, allergy event.Event) {
 	s := newSite(t, 4, server.Config{PageSize: 4})
 	own := must(s.phones[3].Write(must(event.ParseWrite([]byte(line("P-2", "register", `{"ward":"1"}`))))))
 	s.await(v1+"status", fields{"events": "1", "unsafe": "0"})
+	s.phones[3].Leave()
 	s.phones[3].Close()
 	s.phones = s.phones[:3]
 	order := must(event.ParseWrite([]byte(line("P-1", "note", `{}`))))

@@ -13,6 +13,7 @@ func withAPhoneGone(t *testing.T) (*site, event.ID) {
 	s := newSite(t, 4, server.Config{PageSize: 4})
 	next := must(s.phones[3].Write(must(event.ParseWrite([]byte(line("P-1", "register", `{"ward":"1"}`))))))
 	s.await(v1+"status", fields{"events": "1", "unsafe": "0"})
+	s.phones[3].Leave()
 	s.phones[3].Close()
 	s.phones = s.phones[:3]
 	next.Counter++

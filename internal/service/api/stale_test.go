@@ -30,3 +30,14 @@ func TestAChartStopsSayingThatNothingIsMissingWhenThePhonesFallSilent(t *testing
 	passed.Store(11 * time.Second.Milliseconds())
 	s.expect(request{path: v1 + "charts/patient/P-1"}, 200, fields{"lacks": "may hold more", "standing.stale": "true"})
 }
+
+func TestTheAPIsChartGivesNoAllClearWhileAPhoneOfItsWardIsSilent(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4, server.Config{})
+	s.write(0, line("P-1", "register", `{"ward":"1"}`))
+	s.await(v1+"charts/patient/P-1", fields{"lacks": "Nothing is missing"})
+	s.phones[3].Close()
+	s.await(v1+"charts/patient/P-1", fields{"lacks": "may hold more", "partial": "false"})
+	s.startPhone(s.disks[3])
+	s.await(v1+"charts/patient/P-1", fields{"lacks": "Nothing is missing"})
+}

@@ -162,9 +162,10 @@ func (b *board) putOff(entity event.Entity, wait time.Duration) {
 	}
 }
 
-// takeObservation brings a line's flag up to date, and reports whether a fold would add nothing to that.
+// takeObservation brings a line's flag and attendants up to date, and reports whether a fold would add nothing to that.
 func (b *board) takeObservation(entity event.Entity, e *event.Entry) bool {
 	l, stamped := b.Lines[entity], e.Position.Seq != 0
+	l.Patient.Attendants.TakeObservation(record.NewRecord(e))
 	plain := stamped && !chartcache.Waited(e) && !l.restsOnObservations()
 	if record.KindOf(e.Kind) != record.KindVitals {
 		return plain

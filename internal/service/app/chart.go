@@ -10,6 +10,7 @@ import (
 	"lifeboat/internal/clinic/tasks"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
+	"lifeboat/internal/model/silence"
 	"lifeboat/internal/service/referral"
 )
 
@@ -27,12 +28,14 @@ type Query struct {
 type Page struct {
 	Drawing  Drawing                  `json:"drawing"`
 	Lacks    phrase.Phrase            `json:"lacks"`    // one plain sentence
-	Complete bool                     `json:"complete"` // that sentence is good news
+	Complete bool                     `json:"complete"` // that sentence is no caution
 	Earlier  int                      `json:"earlier"`  // how many records are left out
 	States   map[event.ID]event.State `json:"states"`   // of this phone's own writes, and of colleagues' that have no stamp
 	At       map[event.ID]int64       `json:"at"`       // when care was given, where that is not when it was written
 	// Signed has each record's signature.
 	Signed map[event.ID]phrase.Phrase `json:"signed"`
+
+	namesSilent bool // its sentence names a silent phone, though it may be no caution
 }
 
 // A Chart is a patient's screen. Its orders are the current ones.
@@ -79,23 +82,25 @@ func (a *App) chart(q Query) Chart {
 func (a *App) trim(p clinic.Patient, q Query) Chart {
 	taken, received := photos(p.Timeline), referral.ReceivedBy(&p)
 	items, awaited := itemsOf(&p), p.AwaitedResults()
+	doubt := p.Narrowed(a.doubtOfDoses(p.Chains))
+	mayHoldMore := p.MayHoldMore(p.Timeline, doubt.Silences)
 	page := a.page(p.Chains, &p.Timeline, p.Alerts, q)
 	if p.Records == 0 && page.Complete {
 		page.Lacks = phrase.Say("lacks.noRecord")
 		page.Complete = false
 	}
-	doubt := p.Narrowed(a.doubtOfDoses(p.Chains))
-	p.Doubt(doubt)
-	if served := serving(a.host.Status()); served && p.AwaitsPhone() { // with no server, its sentence names them already
-		if page.Complete {
-			page.Lacks, page.Complete = phrase.Say("lacks.someUnheard"), false
-		}
-		page.Lacks = phrase.Join(" ", page.Lacks, a.nameUnheard(doubt.Silences))
-	} else if served {
-		doubt.Silences = nil
-	}
 	if page.Complete && received != nil && !received.Complete {
 		page.Lacks = phrase.Say("lacks.referral")
+	}
+	p.Doubt(doubt)
+	if serving(a.host.Status()) { // with no server, its sentence names them already
+		if p.AwaitsPhone() {
+			a.noteSilences(&page, doubt.Silences, true)
+		} else {
+			isRecent := func(s silence.Silence) bool { return doubt.Now-s.Knew < record.DoseMatters.Milliseconds() }
+			a.noteSilences(&page, mayHoldMore, slices.ContainsFunc(mayHoldMore, isRecent))
+			doubt.Silences = nil
+		}
 	}
 	p.Orders = slices.DeleteFunc(p.Orders, func(o drugs.Order) bool { return !o.Current(a.siteNow()) })
 	p.Doses = nil
@@ -109,6 +114,18 @@ func (a *App) trim(p clinic.Patient, q Query) Chart {
 	chart.TakenOut = a.dated(tasks.Removals(p.LastStay.Records)...)
 	chart.Unheard = unheardOf(doubt.Silences)
 	return chart
+}
+
+// noteSilences names silent phones in place of a chart's word that nothing is missing. That is a caution only while a dose
+// on one of them would matter, or one flat battery would mark a ward's charts for days.
+func (a *App) noteSilences(page *Page, silences []silence.Silence, caution bool) {
+	if len(silences) == 0 {
+		return
+	}
+	if page.Complete {
+		page.Lacks, page.Complete = someUnheard, !caution
+	}
+	page.Lacks, page.namesSilent = phrase.Join(" ", page.Lacks, a.nameUnheard(silences)), true
 }
 
 func (a *App) unitChart(q Query) UnitChart {

@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/clinic/topics"
 	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/relay/heard"
+	"lifeboat/internal/core/relay/live"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/model/clock"
 	"lifeboat/internal/model/event"
@@ -69,6 +70,9 @@ func (c *check) confirm(about Scope) (doubts []phrase.Phrase) {
 	c.askRelay(about, who)
 	if about.Harms {
 		who, _ = c.site().Summary(about.Charts[0].Key) // with what has just come
+		if about.Dose != nil {
+			c.watchAttendants(who)
+		}
 		doubts = c.doubtsOfPatient(who)
 		if len(doubts) == 0 && c.confirmation.ByServer && !c.confirmation.fetched && about.Dose == nil {
 			doubts = []phrase.Phrase{notYetHeard}
@@ -137,11 +141,24 @@ func (c *check) confirmsAll(charts []event.Entity) bool {
 	return !slices.ContainsFunc(charts, func(chart event.Entity) bool { return !slices.Contains(c.confirmation.charts, chart) })
 }
 
+// watchAttendants has a check wait for the hub's word on any phones that the records which have just come show to matter.
+func (c *check) watchAttendants(who clinic.Summary) {
+	if serving(c.host.Status()) {
+		return
+	}
+	if was := c.colleagues.checked.Attendants; len(was.Phones) != len(who.Attendants.Phones) || len(was.Observers) != len(who.Attendants.Observers) {
+		c.colleagues.checked = who
+		c.subscribe()
+	}
+	c.view(func(v *live.View) { c.waiting = c.waiting || v.AwaitsPhones() })
+}
+
 func (c *check) beginConfirm(about Scope, who clinic.Summary, calls bool) {
 	m := &wire.Confirm{}
 	_ = binary.Read(rand.Reader, binary.BigEndian, &m.Nonce) // it never fails
 	if calls {
-		m.Phones = c.colleaguesOf([]*clinic.Summary{&who})
+		toCall := who.ToCall(serving(c.host.Status())) // a call through a hub takes several times the air
+		m.Phones = c.colleaguesOf([]*clinic.Summary{&toCall})
 		for _, chain := range who.Chains {
 			m.Topics = append(m.Topics, topics.Care(chain)...)
 		}

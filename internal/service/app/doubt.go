@@ -24,6 +24,7 @@ import (
 
 var (
 	stillCatchingUp = phrase.Say("lacks.catchingUp")
+	someUnheard     = phrase.Say("lacks.someUnheard")
 	notAllPosts     = phrase.Say("lacks.notAllPosts")
 )
 

@@ -28,7 +28,7 @@ func (a *App) refer(asked ReferralToMake) (referral.Made, error) {
 	chart, engine := a.chart(Query{Key: asked.Key}), a.host.Status()
 	cover := referral.Cover{From: asked.Site, Phone: engine.Self.Name, Sender: asked.Carer, Made: a.siteNow()}
 	leavesOut := func(chain event.Entity) bool { return a.files().LeftOut(chain) > 0 }
-	if !chart.Complete || slices.ContainsFunc(chart.Chains, leavesOut) {
+	if !chart.Complete || chart.namesSilent || slices.ContainsFunc(chart.Chains, leavesOut) {
 		cover.Lacks = []string{referral.LacksRecords}
 	}
 	site := a.site()

@@ -37,9 +37,9 @@
 //     That holds with a server and with a hub. After over 30 s with neither, every phone must be heard again.
 //   - A phone that has been silent for over 4 hours is not taken to know of an order that was then made with a server. One that
 //     was put away is not taken to know of any such order since the last gap in the watch.
-//   - Nothing can show a dose on another ward's unheard phone, unless that phone had lately recorded care on the chart. To have
-//     opened the chart is not enough. Nor can anything show a dose that such a phone saved in a server's last 24 s, if no phone
-//     in touch holds it.
+//   - Nothing can show a dose on another ward's unheard phone, unless that phone had lately written on the chart. To have
+//     opened the chart is not enough. Of those that made only observations, a form calls just the latest, and only with a server.
+//     Nor can anything show a dose that such a phone saved in a server's last 24 s, if no phone in touch holds it.
 //   - With no server, an app waits for a written-off phone only once one of its new records has come to that app, and never if
 //     the phone was copied or is retiring.
 //   - The app and the API doubt the same doses: those that a silent phone could have given. With no relay in reach, an app

@@ -95,6 +95,15 @@ func (v *View) CatchingUp(topic post.Topic) bool {
 // Awaits is CatchingUp, for a topic that the app may not have subscribed to.
 func (v *View) Awaits(topic post.Topic) bool { return v.screens.topics[topic] && v.CatchingUp(topic) }
 
+// AwaitsPhones reports whether the hub has yet to say when it heard some phones that the app has asked about.
+func (v *View) AwaitsPhones() bool {
+	if v.hub || !v.InTouch() {
+		return false
+	}
+	w := v.uplink.watch
+	return w.current < w.phonesAsked || len(added(w.phones, v.screens.phones)) > 0
+}
+
 func (v *View) coverage(topic post.Topic) coverage {
 	if v.uplink == nil || v.uplink.watch.topics[topic] == nil || !v.screens.topics[topic] {
 		return coverage{}

@@ -32,7 +32,7 @@ func (b *Book) CareBetween(from, to float64) (care []Care) {
 	return care
 }
 
-// An Attendance is a phone and a patient on whose chart it has recorded more than an observation.
+// An Attendance is a phone and a patient on whose chart it has written.
 type Attendance struct {
 	Phone   int
 	Patient event.Entity
@@ -45,7 +45,7 @@ func (b *Book) NoteActivity(from, to float64, wrote map[int]float64, attended ma
 		for i := boot.firstDue(from); i < len(boot.Writes) && boot.Writes[i].Due < to; i++ {
 			w := &boot.Writes[i]
 			raise(wrote, boot.Phone, w.Due)
-			if w.Attends && w.Patient != 0 && !b.Patients[w.Patient-1].Discharged {
+			if w.Patient != 0 && !b.Patients[w.Patient-1].Discharged {
 				raise(attended, Attendance{boot.Phone, b.Patients[w.Patient-1].Entity}, w.Due)
 			}
 		}

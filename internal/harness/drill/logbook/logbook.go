@@ -27,7 +27,6 @@ type Write struct {
 	Patient   int32 // its place in the book's patients, from 1; 0 if it names none
 	Essential bool
 	Dose      bool
-	Attends   bool // it is more than an observation, so its author has had to do with the patient
 	Picture   bool
 	Large     bool // its body is one that pages leave out
 	SetAside  bool
@@ -114,7 +113,7 @@ func (b *Book) Wrote(e workload.Event, id event.ID, refusal error, timed bool) {
 		Line: int32(e.Line), Bytes: int32(len(e.Text) + 1), Timed: timed, Dose: e.Write.Kind == record.KindDose,
 		Picture: isPicture(e.Write), Patient: b.patientOf(id, e), Essential: slices.Contains(record.EssentialKinds, e.Write.Kind),
 		Large: len(e.Write.Body) >= largeBody && !slices.Contains(record.EssentialKinds, e.Write.Kind),
-		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never, Attends: !record.Observation(e.Write.Kind),
+		Due:   e.T, Local: Never, Copied: Never, Stamped: Never, Safe: Never,
 	})
 	b.Written++
 	b.noteUnits(id, e.Write)

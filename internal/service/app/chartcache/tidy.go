@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lifeboat/internal/clinic"
+	"lifeboat/internal/clinic/abridge"
 	"lifeboat/internal/clinic/blood"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/model/event"
@@ -183,8 +184,12 @@ func (c *Cache) compact(card *Card) {
 	if card.Depth == Brief {
 		recent = 0
 	}
+	kept := clinic.Care{}.Keep(card.Entity, history, recent)
+	if recent > 0 {
+		abridge.KeepAuthors(history, kept)
+	}
 	unneeded := map[event.ID]bool{}
-	for i, keep := range (clinic.Care{}).Keep(card.Entity, history, recent) {
+	for i, keep := range kept {
 		if !keep {
 			unneeded[history[i].ID] = true
 		}
