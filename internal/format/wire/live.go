@@ -93,6 +93,7 @@ type Posts struct {
 	Fresh              int      // so many of the first posts are new; the rest are a backlog
 	Ack                bool     // the sender waits for a NextPosts
 	Bridged            bool     // the sender is a hub that exchanges new posts with a server
+	Apart              bool     // the sender is a hub, and a group of phones in use is out of touch with it
 	// Current says that no post is waiting for the receiver, apart from the backlogs of topics that are not yet Done.
 	Current  bool
 	CaughtUp bool   // every topic of a chart's care or of a ward is done, whether or not it was named in Done

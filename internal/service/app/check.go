@@ -172,7 +172,7 @@ func mayHideAllergy(e event.Entry) bool {
 func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
 	u, _ := c.site().Blood().Unit(key) // reading the chart cache cannot fail
 	used := u.Fate == blood.FateTransfused || u.Fate == blood.FateDiscarded
-	if !used && (c.lacksUnit(key, c.files().Card(unit(key)).Met) || c.hubIsLate()) {
+	if !used && (c.lacksUnit(key, c.files().Card(unit(key)).Met) || c.hubIsLate() || c.apart()) {
 		return []phrase.Phrase{partOfUnit}
 	}
 	chains := append([]event.Entity{unit(key)}, u.Chains...)

@@ -136,7 +136,7 @@ func (a *App) liveCaveat(chains []event.Entity, engine phone.Status) phrase.Phra
 	if who := a.summaryOnScreens(chains); who != nil {
 		silences = who.Narrowed(record.Doubt{Silences: a.silences(engine)}).Silences
 	}
-	return phrase.Join(" ", cmp.Or(a.unposted(chains, engine), a.awaitedNotes(chains), phrase.Say("lacks.live")), a.nameUnheard(silences))
+	return phrase.Join(" ", cmp.Or(a.unposted(chains, engine), a.awaitedNotes(chains), phrase.Say("lacks.live")), phrase.When(a.apart(), someUnheard), a.nameUnheard(silences))
 }
 
 // liveBoardLacks is boardLacks for a phone that is in touch with a hub.
@@ -151,6 +151,9 @@ func (a *App) liveBoardLacks(engine phone.Status) phrase.Phrase {
 			}
 		}
 	})
+	if a.apart() {
+		sentence = withCaution(someUnheard, sentence)
+	}
 	if a.named.overdue.Seq != 0 {
 		sentence = a.lacksLastSaved(engine)
 	}

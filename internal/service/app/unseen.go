@@ -24,6 +24,8 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 		return onlyBrief
 	case c.hubIsLate():
 		return notAllPosts
+	case c.apart():
+		return someUnheard
 	case serving(engine) || !f.Relayed:
 	case c.serverIsOutOfReach():
 		return notYetHeard
@@ -44,6 +46,12 @@ func (c *check) doubtOfUnseen(about Scope, who clinic.Summary) phrase.Phrase {
 func (a *App) serverIsOutOfReach() (out bool) {
 	a.view(func(v *live.View) { out = v.HubHasServer() })
 	return out
+}
+
+// apart reports whether there is no server, and the phone's hub has lost touch with a group of others.
+func (a *App) apart() (apart bool) {
+	a.view(func(v *live.View) { apart = v.Apart() })
+	return apart && !serving(a.host.Status())
 }
 
 // lacksPostsOn reports whether the hub has yet to give, or no longer has, some posts that could have an allergy or the fate of

@@ -152,7 +152,7 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 	f, withBacklog := &p.feed, backlogRoom > 0
 	news := &wire.PostsNews{Fetch: f.fetch, Unknown: !f.started && f.read != 0}
 	f.fetch = nil
-	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged()}
+	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged(), Apart: v.apartFor(p)}
 	if withBacklog {
 		posts = f.takeBacklog(posts, backlogRoom, v.lowestSent())
 	}

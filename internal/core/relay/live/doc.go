@@ -28,6 +28,7 @@
 //	watch.go   a subscriber's side of a link; screens.go is what the app asks of it
 //	feed.go    the other side; batch.go decides what goes in each batch
 //	window.go  how much may be on the air at once; priority.go is what waits when that is too little
+//	apart.go   a hub that has lost touch with another, and with its members
 //	server.go  a server as the relay; withserver.go is the phone's side of that, and the bridge
 //	shown.go   sparing a phone the posts that its last server had shown it
 //	heard.go   who has been heard, and when
@@ -47,6 +48,8 @@
 //   - On a channel that is too narrow for everything, a hub sends each ward's own care first. It then calls nobody for a form,
 //     and holds back notes and vital signs, and then other wards' arrivals and blood, unless a unit is open. Doses are in doubt meanwhile.
 //   - A phone that cannot reach the server is still shown its colleagues' care, if its hub can. It counts them as unheard.
+//   - A hub takes about 7 s to say that it is apart from another. It says so only of one that it has heard since it became a hub, and
+//     only if two phones in use went unheard with it. That word goes one hub further.
 //   - A hub cannot forge or alter a record. If it withholds a dose or an allergy, a dose's form says so, since each phone in
 //     use proves a list to it, and each that is put away signs a list of its last 16. A board or a chart shows only the second.
 //     A hub that also hides that a phone was taken out can hide that phone's doses from a form too.

@@ -23,7 +23,8 @@ type hearing struct {
 	at       time.Duration // by View.clock
 	unposted event.Position
 	posted   stretch.Ranges
-	row      uint64 // the number of its row then
+	row      uint64        // the number of its row then
+	through  event.PhoneID // the peer that said so
 }
 
 // Heard is how much of another phone's care is here, on the topics that are covered.
@@ -117,7 +118,7 @@ func (v *View) takeHeard(p *peer, news *wire.PostsNews) {
 		if known && at <= old.at && report.Row <= old.row {
 			continue
 		}
-		v.heard[report.Phone] = hearing{at: at, unposted: report.Unposted, posted: report.Posted, row: report.Row}
+		v.heard[report.Phone] = hearing{at: at, unposted: report.Unposted, posted: report.Posted, row: report.Row, through: p.Phone}
 		v.cfg.Table.Hear(report.Phone, v.clock-at)
 		v.cfg.Table.NoteShared(&p.table, report.Phone)
 		if v.hub && (!known || at-old.at > InTouchFor/2) {

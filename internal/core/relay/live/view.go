@@ -140,6 +140,7 @@ type View struct {
 	screens  screens
 	shown    shownPosts
 	window   window
+	apart    apartness
 	delay    time.Duration // the longest that the window has held back any member's batch
 }
 
@@ -153,6 +154,7 @@ type peer struct {
 	owesNext bool          // it waits for a NextPosts
 	pull     flight        // the part of its own backlog that it has been asked for
 	served   bool          // in the last round of batches
+	apart    bool          // it has lost a group of phones, by its last batch
 	bridges  bool          // it has a server, by its last batch
 	// reliesUntil is how long its last word that no server relays for it holds.
 	reliesUntil time.Duration
@@ -279,6 +281,7 @@ func (v *View) Step(s Situation) {
 	v.shortOfAir, v.busy = s.ShortOfAir, s.Busy
 	v.outside.due = v.outside.due || !v.serverless
 	v.keepWatch(s)
+	v.measureApartness(s)
 	if !v.active() {
 		v.rest()
 		return

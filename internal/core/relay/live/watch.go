@@ -243,6 +243,7 @@ func (v *View) onPosts(p *peer, batch *wire.Posts) error {
 		}
 	}
 	p.owesNext, p.pull = p.owesNext || batch.Ack, flight{}
+	p.apart = batch.Apart
 	if p.bridges = batch.Bridged; p == v.uplink && v.server != nil {
 		v.server.hubBridges = batch.Bridged
 	}
