@@ -8,7 +8,11 @@
 
 **Fix.** An ordinary list marks such a patient, by a name among their wards that no phone takes for its own. The early list then adds each ward that has given them care. That was 1,133 of the review's 2,183 cases, which were not drawn again.
 
-**Open.** A patient who had left is on no list. If they come back with no ward, or to a place with no phones, only their old records say which ward has them.
-Until those are here, they cannot be told from a new casualty, and to list every such casualty for every ward would fill the air just when it is shortest.
+**The rest.** A patient who had left is on no list. If they come back with no ward, or to a place with no phones, only their old records say which ward has them, and until those are here they cannot be told from a new casualty.
+What their author had seen is no guide, since an app vouches for the whole past of a chart that it takes to be new.
+So an early list gives such an arrival to every ward, until the directory shows that the chart has no past. An arrival in a ward with phones is listed as before.
 
-**Tests.** `TestAPatientWhoWasPerhapsBackIsListedForAWardThatHasSinceGivenCare`. `TestAPatientWhoIsBackInAPlaceWithNoPhonesIsListedForTheirLastWard` is expected to fail.
+**Cost.** Early in a rebuild, every phone fetches the whole of those charts, and not just their summaries. An app's form fills in its own ward, so they are few unless staff register casualties in a place with no phones. That was not measured: the drill's arrivals all name a ward.
+
+**Tests.** `TestAPatientWhoWasPerhapsBackIsListedForAWardThatHasSinceGivenCare`, `TestAPatientWhoIsBackInAPlaceWithNoPhonesIsListedForTheirLastWard` and `TestOnlyAPatientWhoMayBeBackWithNoWardIsListedForEveryWard`.
+Two rows of `TestASequelListsEveryChartInEveryWardThatMayNeedIt` demanded the old answer, and now demand every ward.

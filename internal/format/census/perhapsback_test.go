@@ -1,11 +1,13 @@
 package census_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lifeboat/internal/harness/knownbug"
+	"lifeboat/internal/clinic"
+	"lifeboat/internal/format/census"
 	"lifeboat/internal/model/event"
 )
 
@@ -40,5 +42,38 @@ func TestAPatientWhoIsBackInAPlaceWithNoPhonesIsListedForTheirLastWard(t *testin
 	if !slices.Contains(folded, "A") {
 		t.Fatalf("a fold has %q", folded)
 	}
-	knownbug.Expect(t, "N2611", line.NeededBy("A"), "the sequel has %q, and a fold %q", line.Wards, folded)
+	if !line.NeededBy("A") {
+		t.Errorf("the sequel has %q, and a fold %q", line.Wards, folded)
+	}
+}
+
+func TestOnlyAPatientWhoMayBeBackWithNoWardIsListedForEveryWard(t *testing.T) {
+	for _, c := range []struct {
+		ward                       string
+		recalled, past, everywhere bool
+	}{
+		{ward: "", everywhere: true},
+		{ward: "theatre", everywhere: true},
+		{ward: "", recalled: true, past: true, everywhere: true},
+		{ward: "", recalled: true},
+		{ward: "C"},
+		{ward: "C", recalled: true, past: true},
+	} {
+		e := newOutage(false).write(2, time.Minute, "register", fmt.Sprintf(`{"ward":%q}`, c.ward))
+		e.Position, e.Counts = event.Position{Term: 2, Seq: 1}, []uint32{1}
+		whole := census.TallyOf(outagePatient, []event.Entry{*e})
+		if c.past {
+			whole = whole.With(census.Tally{Held: event.Spans{{Term: 1, From: 1, To: 2}}})
+		}
+		sequel := census.NewSequel(clinic.Care{}, &census.List{})
+		sequel.Staffed = wardsOfPhones[1:]
+		sequel.Add(e, "B")
+		list, err := sequel.Take(census.Edition{Term: 2, Number: 1}, nil, nil, func(event.Entity) (census.Tally, bool, error) { return whole, c.recalled, nil }, secret)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if line := list.Lines[0]; line.NeededBy("A") != c.everywhere || !line.NeededBy("B") {
+			t.Errorf("%+v: the wards are %q", c, line.Wards)
+		}
+	}
 }

@@ -35,6 +35,9 @@ type Bearing struct {
 // in every ward, and each phone fetches all that is listed for its own. So an author's ward counts only if the patient may be
 // back after a discharge, or has been given no other. The tallies are exact, since each term counts a chart's entries afresh.
 type Sequel struct {
+	// Staffed is the wards that have phones.
+	Staffed []string
+
 	care    Care
 	base    *List
 	written map[event.Entity]*addition
@@ -49,6 +52,7 @@ type addition struct {
 	arrived  string // the ward that an arrival names, if any
 	last     lastWord
 	begun    bool // it has a record that charts start with
+	hasPast  bool // the chart had entries before these, which is known once it is recalled
 	recalled bool // the tally has all that came before, too
 }
 
@@ -87,10 +91,19 @@ func (a *addition) possibleWards() []string {
 	return withWards(a.wards, a.last.mayHaveBack(a.carers)...)
 }
 
-// wardsIfNew is the same for a chart that has begun since. Unless it has arrived in a ward with phones, its first author's has it.
-func (a *addition) wardsIfNew() []string {
-	if a.arrived != "" && len(a.carers) > 0 && (Line{Wards: a.carers}).NeededBy(a.arrived) {
+// wardsIfUnlisted is the same for a chart that the base does not list. Unless the patient has arrived in a ward with phones, the
+// ward of an earlier stay has them, which may be any. If there was none, their first author's has.
+func (a *addition) wardsIfUnlisted(staffed []string) []string {
+	arrivedIn := func(wards []string) bool {
+		return a.arrived != "" && len(wards) > 0 && (Line{Wards: wards}).NeededBy(a.arrived)
+	}
+	switch {
+	case !a.begun || a.anywhere:
+		return nil
+	case arrivedIn(a.carers):
 		return a.possibleWards()
+	case !arrivedIn(staffed) && (a.hasPast || !a.recalled):
+		return nil
 	}
 	return withWards(a.wards, a.carers...)
 }
@@ -128,11 +141,7 @@ func (s *Sequel) Take(edition Edition, held event.Spans, holes []event.Entry, re
 		if !a.recalled {
 			gathering[entity] = true
 		}
-		line := Line{Entity: entity, Wards: []string{}, Tally: a.tally}
-		if a.begun && !a.anywhere { // or they may be back in the ward that they left
-			line.Wards = append(line.Wards, a.wardsIfNew()...)
-		}
-		list.Lines = append(list.Lines, line)
+		list.Lines = append(list.Lines, Line{Entity: entity, Wards: append([]string{}, a.wardsIfUnlisted(s.Staffed)...), Tally: a.tally})
 	}
 	slices.SortFunc(list.Lines, func(a, b Line) int { return CompareEntities(a.Entity, b.Entity) })
 	list.Limits = &Limits{Judged: s.base.Header.Held.Union(held)}
@@ -178,6 +187,7 @@ func (a *addition) recall(entity event.Entity, recall Recall) error {
 	}
 	whole, forCare, err := recall(entity)
 	if a.recalled = forCare && err == nil; a.recalled {
+		a.hasPast = a.tally.Lacks(whole) > 0
 		a.tally = a.tally.With(Tally{Held: whole.Unbroken()})
 	}
 	return err

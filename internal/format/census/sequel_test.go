@@ -37,8 +37,8 @@ func TestASequelListsEveryChartInEveryWardThatMayNeedIt(t *testing.T) {
 		"a note with no body":              {listed: true, kind: "note", wards: []string{"A"}, ready: true, counted: 9},
 		"a correction":                     {listed: true, kind: "correction", body: `{}`, ready: true, counted: 10},
 		"an arrival":                       {kind: "register", body: `{"ward":"C"}`, wards: []string{"B", "C"}, counted: 1},
-		"an arrival whose past is to come": {kind: "register", body: `{}`, recall: recalls(false), wards: []string{"B"}, counted: 1},
-		"an arrival whose past has come":   {kind: "register", body: `{}`, recall: recalls(true), wards: []string{"B"}, ready: true, counted: 10},
+		"an arrival whose past is to come": {kind: "register", body: `{}`, recall: recalls(false), counted: 1},
+		"an arrival whose past has come":   {kind: "register", body: `{}`, recall: recalls(true), ready: true, counted: 10},
 		"a dose for one who had left":      {kind: "drug_dose", body: `{}`, counted: 1},
 		"and once their past has come":     {kind: "drug_dose", body: `{}`, recall: recalls(true), ready: true, counted: 10},
 	} {
@@ -53,6 +53,7 @@ func TestASequelListsEveryChartInEveryWardThatMayNeedIt(t *testing.T) {
 		}
 		holes := slices.DeleteFunc([]event.Entry{e}, func(e event.Entry) bool { return e.Body != nil })
 		sequel := census.NewSequel(clinic.Care{}, base)
+		sequel.Staffed = wardsOfPhones[1:]
 		sequel.Add(&e, "B")
 		list, err := sequel.Take(census.Edition{Term: 2, Number: 1}, event.Spans{e.Position.Span()}, holes, c.recall, secret)
 		if err != nil {

@@ -23,8 +23,8 @@
 //   - A list is borrowed only if it has 128 lines, and a phone on a fast link has it. One that follows does not vouch for a patient
 //     who has been registered since, until the directory's volumes show that they were not here before, or their past has come.
 //     A patient is not listed for a ward whose care after a discharge was dated before it, by a phone that had not heard of it and
-//     whose clock was over ten minutes slow with no sign of that. The list can also lack a ward that only older records name,
-//     such as the last ward of a patient who is back with no ward, in one with no phones, or with an arrival that is dated before their discharge.
+//     whose clock was over ten minutes slow with no sign of that. The list can also lack the last ward of a patient who is back
+//     in another, by an arrival that such a clock dated before their discharge.
 //   - One from the snapshot leaves out used blood that has had no record since the snapshot, even with an open alert. It names the
 //     other wristbands of a patient who has come back only once their old pages are here. At 500 patients, a slow phone takes
 //     from 25 s to over a minute to count the free beds, and says how many charts are left.

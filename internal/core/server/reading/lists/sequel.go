@@ -80,6 +80,7 @@ func (l *Lister) takeSequel(b Basis, round census.Round, source charts.Source) f
 	recall := recallFrom(source)
 	return func() Taken {
 		var holes []event.Entry
+		taker.Staffed = round.Wards
 		add := func(e *event.Entry) { taker.Add(e, round.Ward(e.ID)) }
 		err := errors.Join(readNews(add), readHoles(func(e *event.Entry) {
 			add(e)
