@@ -10,4 +10,6 @@
 
 **Test.** `TestAMirrorIsAwayByItsOwnLatestLink`, which failed both ways.
 
-**N4363 is open.** A mirror counts as connected until its silent link times out, after about 40 s. An export there in that time is absent, and nothing says so until then. No fix has been tried. `TestAMirrorWhoseLinkHasGoneSilentIsSoonAway` is expected to fail.
+**N4363.** A mirror counted as connected until its silent link timed out, after about 40 s. An export there in that time was absent, and nothing said so.
+A shorter timeout would not do, since an idle mirror speaks only every 25 s. So each question now asks the connected spares and mirrors, and names any that has not answered in 5 s. A phone is away once it has been silent for 15 s.
+That costs a question one round trip, or 5 s while a link is dead. `TestAMirrorWhoseLinkHasGoneSilentIsAwayAtOnce` and `TestAPhoneWhoseLinkHasGoneSilentIsSoonAway` show it.

@@ -16,4 +16,4 @@
 
 **A changed check.** The mark of a revocation is the first entry that the simulator's servers log. Its list of what may be sent to a revoked phone lacked `AskLog`, which the server has always sent there, as it asks for runs and shares. That message has only numbers, and is now on the list.
 
-**Two more routes,** from a tester (a model) who read the fix. A blank server in the place of a spare that had taken over closed the first leader's cut too. It now ends only the cut of the server that it follows. A mirror whose link was down kept its readers' entries, and the log did not say so. One that this server has met is now `away`. `TestReplacingASpareThatTookOverSaysNothingOfTheFormerLeader` and `TestTheAccessLogNamesAMirrorThatIsOutOfReach` show those. A server that has restarted since it last met a mirror does not name it.
+**Two more routes,** from a tester (a model) who read the fix. A blank server in the place of a spare that had taken over closed the first leader's cut too. It now ends only the cut of the server that it follows. A mirror whose link was down kept its readers' entries, and the log did not say so. One that this server has met is now `away`. `TestReplacingASpareThatTookOverSaysNothingOfTheFormerLeader` and `TestTheAccessLogNamesAMirrorThatIsOutOfReach` show those.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/reading/auditing"
@@ -94,19 +95,50 @@ func (s *Server) AccessLog() *auditing.Reading { return s.accessLog.Read(s.roste
 // RecheckAccessLog takes a reader's word that some entries could not be read.
 func (s *Server) RecheckAccessLog(unreadable event.Spans) { start(s, s.accessLog.Recheck(unreadable)) }
 
-// PhonesAway names the phones that the site expects, and the mirrors that this server has met, that are not connected or have
+// PollMirrors asks the connected spares and mirrors whether they have entries. An idle mirror speaks so seldom that nothing
+// else would show for half a minute that its link has gone. Each is away until it answers.
+func (s *Server) PollMirrors() {
+	for _, h := range s.clients.MirrorsMet {
+		if c := h.Session; c != nil && c.Fenced {
+			s.accessLog.Poll(c, s.send)
+		}
+	}
+}
+
+// MirrorsAnswered reports whether all that are still connected have answered PollMirrors.
+func (s *Server) MirrorsAnswered() bool {
+	return !slices.ContainsFunc(s.clients.MirrorsMet, func(h *clients.Client) bool { return h.Session != nil && s.accessLog.Polled(h.Session) })
+}
+
+// PhonesAway names the phones that the site expects, and the mirrors that this server has met, that are not in touch or have
 // entries still to hand over.
 func (s *Server) PhonesAway() []string {
 	away := []string{}
 	for _, m := range s.roster.Members() {
-		if h := s.clients.Line(m.Line); clients.Expected(m) && (h == nil || h.Session == nil || s.accessLog.Owes(h.Session)) {
+		if h := s.clients.Line(m.Line); clients.Expected(m) && (h == nil || h.Session == nil || s.accessLog.Owes(h.Session) || !s.relay.InTouch(m)) {
 			away = append(away, m.Label)
 		}
 	}
 	for _, h := range s.clients.MirrorsMet { // readers at a mirror are logged there
 		if key := *h.Mirror; key != s.Key() && !s.roster.ServerRevoked(key) && (h.Session == nil || s.accessLog.Owes(h.Session)) {
-			away = append(away, fmt.Sprintf("the spare or mirror %x", key[:4]))
+			away = append(away, MirrorName(key))
 		}
 	}
 	return away
+}
+
+// MirrorName is how the access log's answers name a spare or a mirror.
+func MirrorName(key trust.Key) string { return fmt.Sprintf("the spare or mirror %x", key[:4]) }
+
+// UnmetServers gives the site's other servers that have not connected since this one started. It leaves out standbys, which have
+// no records to be read.
+func (s *Server) UnmetServers() (keys []trust.Key) {
+	for _, seen := range s.roster.Servers() {
+		met := slices.ContainsFunc(s.clients.MirrorsMet, func(h *clients.Client) bool { return *h.Mirror == seen.Key })
+		standby := slices.ContainsFunc(s.roster.Standbys(), func(b roster.Standby) bool { return b.Key == seen.Key })
+		if !met && !standby && seen.Key != s.Key() && !s.roster.ServerRevoked(seen.Key) {
+			keys = append(keys, seen.Key)
+		}
+	}
+	return keys
 }

@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lifeboat/internal/core/phone"
@@ -12,7 +14,6 @@ import (
 	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
@@ -157,17 +158,72 @@ func TestAMirrorIsAwayByItsOwnLatestLink(t *testing.T) {
 	}
 }
 
-func TestAMirrorWhoseLinkHasGoneSilentIsSoonAway(t *testing.T) {
+// loseLink has a device's messages go nowhere, while the server takes it to be connected.
+func (s *site) loseLink(device *phone.Phone) {
+	maps.DeleteFunc(s.conns, func(_ server.Conn, other *phone.Phone) bool { return other == device })
+}
+
+func TestAMirrorWhoseLinkHasGoneSilentIsAwayAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := withRoles(t, []string{"a", "b", "c"})
+		mirror := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
+		mirror.SaveData()
+		s.connect(mirror)
+		for range 10 {
+			s.run(7 * time.Second)
+			if away := must(audit.Ask(t.Context(), s, audit.Question{})).Away; len(away) > 0 {
+				t.Fatalf("with an idle mirror in reach, %q may have more", away)
+			}
+		}
+		s.loseLink(mirror)
+		if away := must(audit.Ask(t.Context(), stillSite{s}, audit.Question{})).Away; len(away) != 1 {
+			t.Errorf("with its link gone, %q may have more", away)
+		}
+	})
+}
+
+func TestAPhoneWhoseLinkHasGoneSilentIsSoonAway(t *testing.T) {
+	s, phones := withRoles(t, []string{"a", "b", "c"})
+	s.loseLink(phones[0].Phone)
+	s.run(16 * time.Second)
+	if away := s.server.PhonesAway(); !slices.Equal(away, []string{"a"}) {
+		t.Errorf("%q may have more", away)
+	}
+}
+
+func (s *site) wantAway(when string, devices int) {
+	s.t.Helper()
+	s.run(30 * time.Second)
+	if away := must(audit.Ask(s.t.Context(), s, audit.Question{})).Away; len(away) != devices {
+		s.t.Errorf("%s, %q may have more", when, away)
+	}
+}
+
+func TestAMirrorThatIsOutOfReachStaysAwayWhateverBecomesOfTheLeader(t *testing.T) {
 	s, _ := withRoles(t, []string{"a", "b", "c"})
 	mirror := must(phone.OpenMirror(memstore.New(), must(trust.NewServer(s.root, "test", 0, s.random)), s.random))
 	s.connect(mirror)
-	s.run(10 * time.Second)
-	for conn, device := range s.conns {
-		if device == mirror {
-			delete(s.conns, conn)
-		}
-	}
-	s.run(15 * time.Second)
-	away := s.server.PhonesAway()
-	knownbug.Expect(t, "N4363", len(away) == 1, "%q may have more", away)
+	s.wantAway("with the mirror in reach", 0)
+	s.unplug(mirror)
+	s.restart()
+	s.connect(s.phones...)
+	s.wantAway("after a restart", 1)
+	s.replace()
+	s.connect(s.phones...)
+	s.wantAway("on a replacement", 1)
+	s.connect(mirror)
+	s.wantAway("with the mirror back", 0)
+}
+
+func TestALeaderThatHasBecomeTheSpareIsAwayAfterARestart(t *testing.T) {
+	s, former := afterATakeover(t)
+	s.wantAway("while it has a cut", 0)
+	spare := must(phone.OpenMirror(former.disk, former.identity, s.random))
+	auditing.StandDown(former.disk, func(e access.Entry) { spare.LogAtMirror(e, false) })
+	s.connect(spare)
+	s.wantAway("with it in reach", 0)
+	s.unplug(spare)
+	s.restart()
+	s.connect(s.phones...)
+	s.wantAway("after a restart", 1)
 }

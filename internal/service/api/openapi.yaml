@@ -982,7 +982,7 @@ paths:
                   more: { type: boolean, description: Older entries match too }
                   missing: { type: integer, description: Entries of the log that have not come back from the phones }
                   unsafe: { type: integer, description: Entries that fewer than three phones hold }
-                  away: { type: array, items: { type: string }, description: "Phones that are not connected or have not handed over all, and may have more" }
+                  away: { type: array, items: { type: string }, description: "Phones, spares and mirrors that are not in touch or have not handed over all, and may have more" }
                   earlier: { type: integer, description: "Readings in the 12 hours before `since`, which may have been made again with no new entry" }
                   cuts:
                     type: array

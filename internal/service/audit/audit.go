@@ -17,6 +17,7 @@ import (
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/trust"
 	"lifeboat/internal/service/cases"
 )
 
@@ -53,7 +54,7 @@ type Answer struct {
 	More    bool     `json:"more"`    // older ones match too
 	Missing int      `json:"missing"` // entries of the whole log that are known to exist, and that the server lacks
 	Unsafe  int      `json:"unsafe"`  // those that fewer than three phones hold
-	// Away names the phones that may have entries which they have not handed over: they are not connected, or have said so.
+	// Away names the phones that may have entries which they have not handed over: they are not in touch, or have said so.
 	Away []string `json:"away"`
 	// Cuts are the times, within those asked about, in which a lost server may have run, with whatever it had not yet copied.
 	Cuts []Cut `json:"cuts"`
@@ -67,14 +68,39 @@ type Cut struct {
 	Until time.Time `json:"until"`
 }
 
+// hearMirrors gives the mirrors a little time to say whether they have entries. Those that do not are named as away.
+func hearMirrors(ctx context.Context, backend cases.Backend) error {
+	const tries, pause = 100, 50 * time.Millisecond
+	for try := range tries {
+		var answered bool
+		err := backend.Do(ctx, func(s *server.Server) {
+			if try == 0 {
+				s.PollMirrors()
+			}
+			answered = s.MirrorsAnswered()
+		})
+		if err != nil || answered {
+			return err
+		}
+		time.Sleep(pause)
+	}
+	return nil
+}
+
 // Ask reads the whole log, off the server's thread.
 func Ask(ctx context.Context, backend cases.Backend, q Question) (answer Answer, err error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultLimit); q.Limit < 0 || q.Limit > MaxLimit {
 		return answer, fmt.Errorf("the limit must be from 1 to %d", MaxLimit)
 	}
+	if err = hearMirrors(ctx, backend); err != nil {
+		return answer, err
+	}
 	var view cases.View
 	var log *auditing.Reading
-	err = backend.Do(ctx, func(s *server.Server) { view, log, answer.Away = cases.ViewOf(s), s.AccessLog(), s.PhonesAway() })
+	var unmet []trust.Key
+	err = backend.Do(ctx, func(s *server.Server) {
+		view, log, answer.Away, unmet = cases.ViewOf(s), s.AccessLog(), s.PhonesAway(), s.UnmetServers()
+	})
 	if err != nil {
 		return answer, err
 	}
@@ -98,6 +124,11 @@ func Ask(ctx context.Context, backend cases.Backend, q Question) (answer Answer,
 			}
 		}
 	})
+	for _, key := range unmet {
+		if log.Follows(key) { // a lost leader has a cut instead
+			answer.Away = append(answer.Away, server.MirrorName(key))
+		}
+	}
 	answer.Cuts = []Cut{}
 	for _, cut := range cuts {
 		if q.overlaps(cut.From, cut.Until) {

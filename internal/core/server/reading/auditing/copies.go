@@ -43,6 +43,7 @@ type peer struct {
 type link struct {
 	reported bool // it has said what it holds
 	full     bool
+	polled   bool        // it has not answered a Poll
 	sending  bool        // it has not answered the last segments
 	asked    event.Spans // what it has been asked for, and has not answered
 	askedAt  time.Duration
@@ -60,7 +61,7 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	l.tendAt = l.restUntil
 	switch m := message.(type) {
 	case *wire.LogHeld:
-		p.held, k.reported = m.Held, true
+		p.held, k.reported, k.polled = m.Held, true, false
 		k.full, k.sending = k.full || m.Full, false
 		k.waiting, k.owes = k.waiting || m.Waiting && !k.maySend, m.Waiting
 	case *wire.LogSegments:
@@ -89,8 +90,19 @@ func (l *Log) Receive(now time.Duration, term event.Term, c *clients.Session, me
 	return nil
 }
 
-// Owes reports whether a connected client has said that it has entries to hand over.
-func (l *Log) Owes(c *clients.Session) bool { return l.links.Of(c).owes }
+// Poll has a client say whether it has entries to hand over, as it does after any segments.
+func (l *Log) Poll(c *clients.Session, send Sender) {
+	if k := l.links.Of(c); !k.polled {
+		k.polled = true
+		send(c, &wire.LogSegments{})
+	}
+}
+
+// Polled reports whether a client has yet to answer a Poll.
+func (l *Log) Polled(c *clients.Session) bool { return l.links.Of(c).polled }
+
+// Owes reports whether a connected client has said that it has entries to hand over, or has been asked and has not said.
+func (l *Log) Owes(c *clients.Session) bool { return l.links.Of(c).owes || l.Polled(c) }
 
 // Fenced notes a client's first report in a term. Unless a LogHeld came first, it holds nothing.
 func (l *Log) Fenced(c *clients.Session) {

@@ -22,6 +22,7 @@ type Reading struct {
 	items  []access.Item
 	newest []access.Entry // those whose segments may yet be replaced, or that are in none
 	terms  []termsLog
+	ends   endings // as Each found them
 }
 
 // Read takes no time, as it reads no segment.
@@ -61,7 +62,19 @@ func (r *Reading) Each(visit func([]access.Entry)) (unreadable event.Spans, cuts
 		visit(ends.take(it.Span.Term, entries))
 	}
 	visit(ends.take(0, slices.Clone(r.newest)))
+	r.ends = ends
 	return unreadable, ends.cuts(r.terms)
+}
+
+// Follows reports whether a server is not a leader that was lost: it has never led, or it has come back as a spare since
+// it last did. It follows Each.
+func (r *Reading) Follows(server trust.Key) bool {
+	for _, t := range slices.Backward(r.terms) {
+		if t.server == server {
+			return r.ends.ended[endMark(t.term, t.reached)]
+		}
+	}
+	return true
 }
 
 // Recheck returns a job that looks for damage in the segments of some entries. Its result goes to Finish.
