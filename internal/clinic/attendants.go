@@ -92,7 +92,9 @@ func (sum Summary) ToCall(latestObserver bool) Summary {
 		latest = max(latest, at)
 	}
 	sum.Attendants.Observers = maps.Clone(sum.Attendants.Observers)
-	maps.DeleteFunc(sum.Attendants.Observers, func(phone event.PhoneID, at int64) bool { return !latestObserver || at < latest || phone == otherPhones })
+	maps.DeleteFunc(sum.Attendants.Observers, func(phone event.PhoneID, at int64) bool {
+		return !latestObserver || at < latest || phone == otherPhones
+	})
 	return sum
 }
 
