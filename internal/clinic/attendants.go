@@ -179,6 +179,9 @@ func (p *Patient) AwaitsPhone() bool {
 
 // MayHoldMore gives the silences of the phones that may hold records of a patient, given the whole timeline. Time alone ends none.
 func (sum Summary) MayHoldMore(timeline []*record.Record, silences []silence.Silence) []silence.Silence {
+	if len(silences) == 0 {
+		return nil
+	}
 	first, last := int64(math.MaxInt64), int64(0)
 	for _, r := range timeline {
 		first, last = min(first, r.NoLaterThanStamp(r.Written())), max(last, latestTime(r))
