@@ -13,6 +13,13 @@ Boards and charts then say that some phones have not been heard from, and the fo
 
 **Cost.** A byte in each batch. Those forms need a press on both sides for as long as the groups are apart, and can for a few seconds after a hub is lost. If a hub is destroyed with two phones in use, that lasts until a server is back.
 
-**Limits.** A hub that starts after the split does not know of it. An order on a phone that reaches no hub at all still has only the banner.
+**Limits.** A hub that starts after the split, and reaches no other, does not know of it. An order on a phone that reaches no hub at all still has only the banner.
 
 **Tests.** `TestNoOrderOrBagPassesWhileAnotherHubsPhonesAreCutOff`, and those of `live/apart_test.go`.
+
+## Two more routes, from the same tester
+
+**N4530.** An app that was itself a hub dropped off the Wi-Fi, and for 10 s its forms passed a recalled bag and an allergen. A hub answered its own form if no other hub did, on the strength of having heard any phone in the last 11 s.
+It now needs a word from some phone since the form asked, and has the three members that spoke last acknowledge a batch. That costs up to six short messages for each form on a hub's own app. `TestAHubAnswersItsOwnFormOnlyOnceAMemberHasSpoken` shows it.
+
+**N4529.** In a jam, ordinary apps became hubs, and vouched for forms though they had never caught up with the site's hub. A hub is now also apart once it has waited 4 s for that, unless it has word from another. `TestAHubThatCannotCatchUpWithAnyOtherIsApart` shows it.

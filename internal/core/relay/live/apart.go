@@ -27,6 +27,7 @@ type apartness struct {
 	lost              bool
 	hubs              []event.PhoneID // those with which it has exchanged posts in this outage
 	foundAt, servedAt time.Duration   // by View.clock; the second is when the phone last had a server
+	joinedAt          time.Duration   // likewise, when it last did not await a first word
 }
 
 // Apart reports whether a group of phones that were in use is out of touch with this one's hub, and may be at work.
@@ -48,7 +49,7 @@ func (v *View) apartFor(p *peer) bool {
 func (v *View) measureApartness(s Situation) {
 	a := &v.apart
 	if !s.Serverless {
-		*a = apartness{servedAt: v.clock}
+		*a = apartness{servedAt: v.clock, joinedAt: v.clock}
 		return
 	}
 	if v.clock-a.foundAt < apartEvery {
@@ -60,6 +61,17 @@ func (v *View) measureApartness(s Situation) {
 		}
 	}
 	a.lost, a.foundAt = v.hub && slices.ContainsFunc(a.hubs, v.lostWithGroup), v.clock
+	if !v.awaitsFirstWord() {
+		a.joinedAt = v.clock
+	}
+	a.lost = a.lost || v.clock-a.joinedAt > behindAfter
+}
+
+// awaitsFirstWord reports whether a hub has subscribed at another, and has not caught up with that or any other. One that becomes a
+// hub in a jam may stay so for minutes.
+func (v *View) awaitsFirstWord() bool {
+	isHeard := func(hub event.PhoneID) bool { return v.heard[hub].at > max(v.apart.servedAt, v.clock-apartAfter) }
+	return v.hub && v.uplink != nil && v.uplink.watch.current < v.uplink.watch.first && !slices.ContainsFunc(v.apart.hubs, isHeard)
 }
 
 // lostWithGroup reports whether another hub has gone unheard in this outage, at about the same time as some phones in use that may

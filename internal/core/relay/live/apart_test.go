@@ -123,3 +123,38 @@ func TestAHubIsApartOnceItsOwnMembersHaveLeftForOneThatItCannotHear(t *testing.T
 	h.run(5, func() {})
 	h.want("once they have not", true, true)
 }
+
+func TestAHubThatCannotCatchUpWithAnyOtherIsApart(t *testing.T) {
+	b := newBench(t)
+	b.situation.Routes = []Route{{Link: 3, Phone: 3, Dialled: true}}
+	for second := range 10 {
+		if b.pass(time.Second); second < 2 && b.Apart() || second > 4 && !b.Apart() {
+			t.Errorf("after %d s, it is apart: %v", second, b.Apart())
+		}
+	}
+	if err := b.Receive(b.situation.Routes[0], &wire.Posts{Read: b.watches, Current: true}); err != nil {
+		t.Fatal(err)
+	}
+	if b.pass(time.Second); b.Apart() {
+		t.Error("it has caught up, and is still apart")
+	}
+}
+
+func TestAHubAnswersItsOwnFormOnlyOnceAMemberHasSpoken(t *testing.T) {
+	b := newBench(t)
+	var probed []Link
+	b.cfg.Send = func(l Link, m wire.Message) {
+		if batch, ok := m.(*wire.Posts); ok && batch.Ack {
+			probed = append(probed, l)
+		}
+	}
+	form := &wire.Confirm{Nonce: 1}
+	b.Confirm(form)
+	b.pass(time.Millisecond)
+	if b.pass(2 * time.Second); b.Confirm(form).Relayed || len(probed) != 2 {
+		t.Errorf("with no word from %v, its form is answered: %v", probed, b.Confirm(form).Relayed)
+	}
+	if err := b.Receive(reader, &wire.NextPosts{}); err != nil || !b.Confirm(form).Relayed {
+		t.Errorf("a member has spoken, and its form is not answered: %v", err)
+	}
+}

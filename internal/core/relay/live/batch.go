@@ -187,7 +187,8 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 	if len(posts) > 0 || v.hub && (v.shortOfAir || f.owesYours) {
 		batch.Ack = v.charge(f, len(batch.Signatures)+len(batch.Packed)+len(batch.News), p.calls.sentAt == v.time.Now, withBacklog && f.hasBacklogTo(v.lowestSent()))
 	}
-	f.owesAnswer, f.owesYours, f.hurried = false, false, false
+	batch.Ack = batch.Ack || f.probed && !f.flight.awaited
+	f.owesAnswer, f.owesYours, f.hurried, f.probed = false, false, false, false
 	if len(f.fresh) == 0 { // posts that the window has held back stay due
 		f.slotAt, f.sentAt = 0, v.time.Now
 	}

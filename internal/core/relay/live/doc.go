@@ -48,8 +48,8 @@
 //   - On a channel that is too narrow for everything, a hub sends each ward's own care first. It then calls nobody for a form,
 //     and holds back notes and vital signs, and then other wards' arrivals and blood, unless a unit is open. Doses are in doubt meanwhile.
 //   - A phone that cannot reach the server is still shown its colleagues' care, if its hub can. It counts them as unheard.
-//   - A hub takes about 7 s to say that it is apart from another. It says so only of one that it has heard since it became a hub, and
-//     only if two phones in use went unheard with it. That word goes one hub further.
+//   - A hub takes about 7 s to say that it is apart from another. It says so of one that it has heard since it became a hub, if two
+//     phones in use went unheard with it, and while it has yet to catch up with any hub that it reaches. That word goes one hub further.
 //   - A hub cannot forge or alter a record. If it withholds a dose or an allergy, a dose's form says so, since each phone in
 //     use proves a list to it, and each that is put away signs a list of its last 16. A board or a chart shows only the second.
 //     A hub that also hides that a phone was taken out can hide that phone's doses from a form too.

@@ -38,6 +38,7 @@ type feed struct {
 
 	owesAnswer, owesHeard, owesYours, owesOutside bool
 	hurried                                       bool                   // the answer cannot wait for the peer's turn
+	probed                                        bool                   // the answer asks to be acknowledged
 	owesHeardOf                                   map[event.PhoneID]bool // word is owed on these, even if not on all
 
 	hasOutside  map[wire.Outside]bool // those that it has been sent, or has sent

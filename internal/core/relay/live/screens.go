@@ -1,7 +1,9 @@
 package live
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
@@ -112,13 +114,29 @@ func (v *View) coverage(topic post.Topic) coverage {
 }
 
 // A question stands for one call of ask.
-type question uint32
+type question struct {
+	watch uint32        // the number of the next Watch
+	at    time.Duration // by View.clock
+}
 
 // ask has the hub send at once what it has for this phone. If it does not answer, another is asked.
 func (v *View) ask() question {
 	v.Renew()
 	v.hurryUntil = v.time.Now + 3*answerWithin
-	return question(v.watches + 1)
+	if v.hub {
+		v.probeMembers()
+	}
+	return question{watch: v.watches + 1, at: v.clock}
+}
+
+// probeMembers has the few members that spoke last acknowledge a batch. A quiet hub could not otherwise tell that it has left reach.
+func (v *View) probeMembers() {
+	const probed = 3
+	members := slices.DeleteFunc(slices.Clone(v.peers), func(p *peer) bool { return !p.feed.started || p.feed.all || v.lapsed(p) })
+	slices.SortStableFunc(members, func(a, b *peer) int { return cmp.Compare(b.spokeAt, a.spokeAt) })
+	for _, p := range members[:min(len(members), probed)] {
+		p.feed.owesAnswer, p.feed.hurried, p.feed.probed = true, true, true
+	}
 }
 
 // Renew renews the phone's subscriptions now, which shows whether its hub is still there.
@@ -131,20 +149,20 @@ func (v *View) Renew() {
 }
 
 // answered reports whether a hub has sent all the news that it had when it was asked, and all of the urgent topics.
-// A hub that knows of no other answers itself.
+// A hub that no other answers does so itself, once some phone has shown that it is still in reach.
 func (v *View) answered(q question) bool {
 	if s := &v.screens; slices.ContainsFunc(s.order[:min(s.urgent, len(s.order))], v.CatchingUp) {
 		return false
 	}
 	asked := false
 	for _, p := range v.peers {
-		if w := p.watch; w != nil && w.current >= uint32(q) {
+		if w := p.watch; w != nil && w.current >= q.watch {
 			return true
-		} else if w != nil && (w.sent < uint32(q) || v.time.Running-w.waitsSince <= answerWithin) {
+		} else if w != nil && (w.sent < q.watch || v.time.Running-w.waitsSince <= answerWithin) {
 			asked = true
 		}
 	}
-	return v.hub && !asked && v.InTouch()
+	return v.hub && !asked && slices.ContainsFunc(v.peers, func(p *peer) bool { return p.spokeAt >= q.at })
 }
 
 // Waiting counts the posts that are queued for other phones.
