@@ -162,7 +162,7 @@ func (v *View) answered(q question) bool {
 			asked = true
 		}
 	}
-	return v.hub && !asked && slices.ContainsFunc(v.peers, func(p *peer) bool { return p.spokeAt >= q.at })
+	return v.hub && !asked && !v.awaitsFirstWord() && slices.ContainsFunc(v.peers, func(p *peer) bool { return p.spokeAt >= q.at })
 }
 
 // Waiting counts the posts that are queued for other phones.

@@ -188,8 +188,11 @@ func TestCareIsReadyOnlyOnceAPlantedFaultHasEnded(t *testing.T) {
 		"for one who recorded it before those": {3, never, never, func(s *site) func(float64) {
 			return s.loseVisitor("surgery", 4.1)
 		}},
-		"for one who recorded only vital signs": {3, never, never, func(s *site) func(float64) {
+		"for one who recorded only vital signs": {3, 0, 0, func(s *site) func(float64) {
 			return s.loseVisitor("vitals", 1)
+		}},
+		"for one who recorded those before its last four hours": {3, never, never, func(s *site) func(float64) {
+			return s.loseVisitor("vitals", 4.1)
 		}},
 		"for one who recorded surgery, and is heard": {3, never, never, func(s *site) func(float64) {
 			defer func() { s.phones[2].closed = false }()
