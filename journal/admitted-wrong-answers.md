@@ -32,7 +32,7 @@ None reached its aim, which is 100,000 stories for the charts and 20,000 for eac
 | --- | --- | --- | --- |
 | Charts | Before the fix of N4208, from seeds 910,000,000 and 920,000,000 | 25,000 | 1: [N4208](bugs/N4208-discharge-after-a-filed-return.md), now raised |
 | Charts | With that fix, from 950,000,000 | 7,500 | 0 |
-| Charts | `ba4510f2`, from 970,000,000 | 33,000 | 1: [N4210](bugs/N4210-started-infusion-is-due-after-a-merge.md), open |
+| Charts | `ba4510f2`, from 970,000,000 | 33,000 | 1: [N4210](bugs/N4210-started-infusion-is-due-after-a-merge.md), since fixed |
 | Referrals | Before N4208's fix, from 930,000,000, and after it, from 960,000,000 | 4,000 and 1,000 seeds | 0 |
 | Doses | Before N4208's fix, from 940,000,000 | 1,000 | 2 |
 

@@ -98,27 +98,39 @@ func (l *List) findOrder(d *dose, similar map[*name][]*order) (candidates []*ord
 	// A very long chart is searched only near the dose's time.
 	orders, reach := similar[d.name], record.Reach(len(l.doses))
 	next, _ := slices.BinarySearchFunc(orders, d.At, func(o *order, at int64) int { return cmp.Compare(o.Time, at) })
-	best := nearFit
-	for _, o := range orders[max(next-reach, 0):min(next+reach, len(orders))] {
-		switch quality := l.fitOf(d, o); {
-		case quality > noFit && l.chart.MayHaveEnded: // the best fit may be a finished order
-			best, candidates = max(best, quality), append(candidates, o)
-		case quality > best:
-			best, candidates = quality, append(candidates[:0], o)
-		case quality == best:
-			candidates = append(candidates, o)
-		}
-	}
-	// A dose that was given delays all orders that say the same, so it does not matter which of them has it. It starts only one infusion.
+	candidates = l.bestFits(d, orders[max(next-reach, 0):min(next+reach, len(orders))])
+	// A dose that was given delays all orders that say the same, so it does not matter which of them has it. It starts only one infusion,
+	// and must not be spent on a single dose's order that may have ended.
 	matters := func(o *order) bool {
-		return !d.Given || o.Shape == Infusion || !o.sameRegimen(&candidates[0].Prescription)
+		spent := o.Shape == Once && (l.mayHaveEnded(o) || l.mayHaveEnded(candidates[0]))
+		return !d.Given || o.Shape == Infusion || spent || !o.sameRegimen(&candidates[0].Prescription)
 	}
-	if best == nearFit || slices.ContainsFunc(candidates[1:], matters) {
+	near := func(o *order) bool { return l.fitOf(d, o) == nearFit }
+	if len(candidates) == 0 || slices.ContainsFunc(candidates, near) || slices.ContainsFunc(candidates[1:], matters) {
 		return record.Tail(candidates, record.LeastReach)
 	}
 	d.order, d.Order = candidates[0], candidates[0].ID
 	return nil
 }
+
+// bestFits gives those of some orders that fit a dose best. An order that may have ended rules out no other.
+func (l *List) bestFits(d *dose, orders []*order) (candidates []*order) {
+	least := nearFit
+	for _, o := range orders {
+		quality := l.fitOf(d, o)
+		if quality > least && !l.mayHaveEnded(o) {
+			least = quality
+			candidates = slices.DeleteFunc(candidates, func(earlier *order) bool { return l.fitOf(d, earlier) < least })
+		}
+		if quality >= least {
+			candidates = append(candidates, o)
+		}
+	}
+	return candidates
+}
+
+// mayHaveEnded reports whether an order that counts as open may belong to a stay that is over.
+func (l *List) mayHaveEnded(o *order) bool { return l.chart.MayHaveEnded || l.chart.Unfiled(o.record) }
 
 // ordersLike gives the orders of a drug, and of any drug whose name includes or is part of its name, in order of time.
 func (l *List) ordersLike(drug *name) []*order {

@@ -163,3 +163,22 @@ func drugsOf(p *clinic.Patient) string {
 	text, _ := json.Marshal([]any{p.Orders, p.Doses, p.Brief, alerts})
 	return string(text)
 }
+
+func TestAnOrderThatIsToSortTakesNoDoseThatMayBeAnothers(t *testing.T) {
+	for name, orders := range map[string][2]string{
+		"an infusion":    {`"dose":"1 g","shape":"as_needed"`, `"dose":"1 g","rate":"10 ml/h"`},
+		"another amount": {`"dose":"1 g","every_h":6`, `"dose":"500 mg","every_h":6`},
+		"single doses":   {`"dose":"1 g"`, `"dose":"1 g"`},
+	} {
+		w := newWard(t)
+		w.write("discharge", `{"outcome":"home"}`)
+		w.wait(24 * time.Hour)
+		w.write("drug_order", `{"drug":"paracetamol",%s}`, orders[0])
+		w.wait(24 * time.Hour)
+		w.write("register", `{"admit":true,"ward":"A"}`)
+		w.write("drug_order", `{"drug":"paracetamol",%s}`, orders[1])
+		w.write("drug_dose", `{"drug":"paracetamol","dose":"1 g"}`)
+		p := w.chart()
+		w.expect(name, []any{len(p.ToSort), p.Orders[1].DueState, len(p.UnfiledDoses)}, []any{1, drugs.DueUnknown, 1})
+	}
+}

@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-
-	"lifeboat/internal/harness/knownbug"
 )
 
 func TestEveryAnswerIsRightOrVisiblyInDoubt(t *testing.T) {
@@ -43,12 +41,6 @@ func TestStoriesThatOnceFailed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAStartedInfusionIsNotDueAfterAMerge(t *testing.T) {
-	story := decode[Story](must(os.ReadFile("testdata/known/N4210.json")))
-	findings := Play(t, []Story{story}, Options{}).Findings
-	knownbug.Expect(t, "N4210", len(findings) == 0, "%v", findings)
 }
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
