@@ -1,8 +1,8 @@
 package clinic
 
 import (
-	"math"
 	"slices"
+	"sort"
 
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/clinic/record"
@@ -41,31 +41,44 @@ func (p *Patient) Doubt(d record.Doubt) {
 }
 
 // weight gives the patient's latest weight in this stay, in kg. It is zero if there is none, or if that is in doubt.
-func (p person) weight() float64 { return p.weights()(math.MaxInt64) }
-
-// weightsKept is how many of a chart's latest weights a phone has.
-const weightsKept = 32
+func (p person) weight() float64 {
+	for _, r := range slices.Backward(p.vitals()) {
+		if hasWeight(r) {
+			return likelyWeight(r)
+		}
+	}
+	return 0
+}
 
 // weights gives a function for the weight at a time: the last that had been taken by then, or else the stay's first.
-// It is zero before the oldest that a phone would have, so that every reader agrees.
+// It passes over those that are in doubt, since a slip must not end a hazard.
 func (p person) weights() func(at int64) float64 {
-	taken := slices.DeleteFunc(p.vitals(), func(r *record.Record) bool { return !hasWeight(r) })
-	hasFirst := len(taken) < weightsKept
-	taken = record.Tail(taken, weightsKept)
-	kgs := make([]float64, len(taken))
-	for i, r := range taken {
-		if sign := record.SignOf("weight"); signDoubt(sign, r) == "" {
-			kgs[i], _ = sign.In(r)
+	var kgs []float64
+	var from []int64 // the earliest time of each weight and those after it
+	for _, r := range p.vitals() {
+		if kg := likelyWeight(r); kg > 0 {
+			kgs, from = append(kgs, kg), append(from, r.CareTime())
 		}
+	}
+	for i := len(from) - 2; i >= 0; i-- {
+		from[i] = min(from[i], from[i+1])
 	}
 	return func(at int64) float64 {
-		for i, r := range slices.Backward(taken) {
-			if r.CareTime() <= at || i == 0 && hasFirst {
-				return kgs[i]
-			}
+		if len(kgs) == 0 {
+			return 0
 		}
-		return 0
+		next := sort.Search(len(from), func(i int) bool { return from[i] > at })
+		return kgs[max(next-1, 0)]
 	}
+}
+
+// likelyWeight is zero if a record has no weight, or one that is in doubt.
+func likelyWeight(r *record.Record) float64 {
+	sign := record.SignOf("weight")
+	if kg, legibility := sign.In(r); legibility == record.Readable && signDoubt(sign, r) == "" {
+		return kg
+	}
+	return 0
 }
 
 func hasWeight(r *record.Record) bool {
@@ -73,12 +86,11 @@ func hasWeight(r *record.Record) bool {
 	return legibility != record.Absent
 }
 
-// keepWeights marks the latest of a chain's weights, since each dose is held to that of its time.
+// keepWeights marks a chain's weights, since each dose is held to that of its time.
 func keepWeights(history []event.Entry, keep []bool) {
-	for i, kept := len(history)-1, 0; i >= 0 && kept < weightsKept; i-- {
-		if e := &history[i]; e.Body != nil && record.KindOf(e.Kind) == record.KindVitals && hasWeight(record.NewRecord(e)) {
-			keep[i] = true
-			kept++
+	for i := range history {
+		if e := &history[i]; !keep[i] && e.Body != nil && record.KindOf(e.Kind) == record.KindVitals {
+			keep[i] = hasWeight(record.NewRecord(e))
 		}
 	}
 }

@@ -38,6 +38,7 @@ type List struct {
 	byID            map[event.ID]*order // struck orders too, since a dose may name one
 	byDrug          map[string][]*order
 	struck          map[string][]*order // by drug
+	struckAt        map[event.ID]int64  // see strikeTime
 	lastCorrection  int64               // when an order was last struck
 	byRequest       map[string][]*order // by the id that each has in its own system
 	given           map[string][]*dose  // by drug

@@ -28,9 +28,11 @@ type overdoseCheck struct {
 	*List
 	weight  func(at int64) float64
 	kg      float64 // at the time of the record that is being checked
+	partial bool    // see mayLackDrugs
 	limits  map[nameAndRoute][]limit
 	reasons map[*order]finding.Answers
-	totals  map[totalKey][]float64 // see runningTotal
+	dangers map[*order]finding.List // see ofOrder
+	totals  map[totalKey][]float64  // see runningTotal
 }
 
 type nameAndRoute struct {
@@ -40,10 +42,10 @@ type nameAndRoute struct {
 
 type totalKey struct{ drug, row, route, unit string }
 
-// An overdose is a record that passes a maximum, with the danger that its form had or would have had.
+// An overdose is a record that passes a maximum, with the dangers that its form had or would have had.
 type overdose struct {
-	record *record.Record
-	danger finding.Finding
+	record  *record.Record
+	dangers finding.List
 }
 
 // RaiseOverdoses raises a hazard for each open order and given dose of a stay that passes a maximum, unless a form was
@@ -52,7 +54,10 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 	if !l.table.HasMaximums() && !slices.ContainsFunc(l.orders, func(o *order) bool { return o.MaxDaily != "" }) {
 		return
 	}
-	c := overdoseCheck{List: l, weight: weights(), limits: map[nameAndRoute][]limit{}, reasons: map[*order]finding.Answers{}, totals: map[totalKey][]float64{}}
+	c := overdoseCheck{
+		List: l, weight: weights(), partial: l.mayLackDrugs(), limits: map[nameAndRoute][]limit{},
+		reasons: map[*order]finding.Answers{}, dangers: map[*order]finding.List{}, totals: map[totalKey][]float64{},
+	}
 	var found []overdose
 	for _, o := range l.orders {
 		dangers := c.ofOrder(o)
@@ -60,26 +65,37 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 			continue
 		}
 		answers := o.answers()
-		if i := slices.IndexFunc(dangers, func(danger finding.Finding) bool { return !answered(answers, danger) }); i >= 0 {
-			found = append(found, overdose{o.record, dangers[i]})
+		unanswered := slices.DeleteFunc(slices.Clone(dangers), func(danger finding.Finding) bool { return answered(answers, danger) })
+		if len(unanswered) > 0 {
+			found = append(found, overdose{o.record, unanswered})
 		}
 	}
 	for _, d := range l.doses {
-		if d.Given && d.record.Origin() == "" && inStay(d.record) && !l.mayLackOrderOf(d) {
-			if danger := c.ofDose(d); danger.Text != "" {
-				found = append(found, overdose{d.record, danger})
+		if d.Given && d.record.Origin() == "" && inStay(d.record) && !c.mayLackOrderOf(d) {
+			if dangers := c.ofDose(d); len(dangers) > 0 {
+				found = append(found, overdose{d.record, dangers})
 			}
 		}
 	}
 	for _, over := range found {
-		in.RaiseHazard(record.AlertOverdose, phrase.Join(" ", over.danger.Text, phrase.Say("alert.overdose")), record.History{over.record}, l.chart.Describe)
+		worst := slices.MaxFunc(over.dangers, func(a, b finding.Finding) int { return cmp.Compare(excessIn(a.Cause), excessIn(b.Cause)) })
+		headline := phrase.Join(" ", worst.Text, phrase.Say("alert.overdose"))
+		in.RaiseSizedHazard(record.AlertOverdose, excessIn(worst.Cause), weightVaries, headline, record.History{over.record}, l.chart.Describe)
 	}
+}
+
+// mayLackDrugs reports whether the holder may have only some of the chart's orders and doses.
+func (l *List) mayLackDrugs() bool {
+	site := l.chart.Site
+	return slices.ContainsFunc(l.chart.Chains, func(chain event.Entity) bool {
+		return site.InBrief != nil && site.InBrief(chain) || site.MayLack != nil && site.MayLack(chain)
+	})
 }
 
 // mayLackOrderOf reports whether the holder may have dropped a dose's order, and with it any reason that was given there.
 // A phone's summary of another ward's chart keeps the last dose of an order that has ended, and not the order.
-func (l *List) mayLackOrderOf(d *dose) bool {
-	return d.Order != event.ID{} && d.order == nil && l.chart.Site.MayLack != nil
+func (c overdoseCheck) mayLackOrderOf(d *dose) bool {
+	return c.partial && d.Order != event.ID{} && d.order == nil
 }
 
 // answered reports whether a reason was given for passing a maximum of the same sort, and by about as many times.
@@ -123,9 +139,15 @@ func (c overdoseCheck) read(written string) amount {
 	return cmp.Or(mostOf(plain, c.kg), product(plain))
 }
 
-// readAt reads a dose at the weight of its own time.
+// weightFor gives the weight of a dose's time or, if that is more, the one that its form had within a day.
+// A patient is often weighed just after a dose, and before it is typed.
+func (c overdoseCheck) weightFor(d *dose) float64 {
+	return max(c.weight(d.At), c.weight(min(max(d.record.Written(), d.At), d.At+day)))
+}
+
+// readAt reads a dose at its own weight.
 func (c overdoseCheck) readAt(d *dose) amount {
-	c.kg = c.weight(d.At)
+	c.kg = c.weightFor(d)
 	return c.read(d.asOrdered().Dose)
 }
 
@@ -142,16 +164,28 @@ func (c overdoseCheck) asks(o *order, l limit) amount {
 	return c.read(o.Dose)
 }
 
-// ofOrder gives the dangers of an order that is open, or has had a dose. One that has ended goes by the weight at its last.
-func (c overdoseCheck) ofOrder(o *order) (dangers finding.List) {
-	switch {
-	case o.record.Struck || !o.Open() && o.ownDose == 0:
-		return nil
-	case o.Open():
-		c.kg = c.weight(math.MaxInt64)
-	default:
-		c.kg = c.weight(o.ownDose)
+// ofOrder gives the dangers of an order that is open, or that had a dose which was too much. One that has ended goes by the
+// weight at its last.
+func (c overdoseCheck) ofOrder(o *order) finding.List {
+	dangers, known := c.dangers[o]
+	if known || o.record.Struck {
+		return dangers
 	}
+	if o.Open() {
+		dangers = c.askedAt(o, c.weight(math.MaxInt64))
+	} else if given := slices.DeleteFunc(slices.Clone(o.doses), func(d *dose) bool { return !d.Given }); len(given) > 0 {
+		dangers = c.askedAt(o, c.weightFor(given[len(given)-1]))
+		if len(dangers) > 0 && !slices.ContainsFunc(given, func(d *dose) bool { return len(c.askedAt(o.asGiven(d), c.weightFor(d))) > 0 }) {
+			dangers = nil
+		}
+	}
+	c.dangers[o] = dangers
+	return dangers
+}
+
+// askedAt gives the dangers of what an order asks for, at a weight.
+func (c overdoseCheck) askedAt(o *order, kg float64) (dangers finding.List) {
+	c.kg = kg
 	for _, l := range c.limitsOf(o.name, o.Route) {
 		if danger := c.passes(l, c.asks(o, l)); danger.Text != "" {
 			dangers = append(dangers, danger)
@@ -160,9 +194,20 @@ func (c overdoseCheck) ofOrder(o *order) (dangers finding.List) {
 	return dangers
 }
 
-// ofDose gives the first danger of a dose that is neither its order's nor answered.
-func (c overdoseCheck) ofDose(d *dose) finding.Finding {
-	c.kg = c.weight(d.At)
+// asGiven gives the order as it would be if it had asked for what one of its doses had. An amount that cannot be read is as ordered.
+func (o *order) asGiven(d *dose) *order {
+	given := *o
+	if o.Shape == Infusion && inAnHour(d.Rate, 1).comparableTo(inAnHour(o.Rate, 1)) {
+		given.Rate = d.Rate
+	} else if o.Shape != Infusion && mostOf(d.Dose.Dose, 1).comparableTo(mostOf(o.Dose, 1)) {
+		given.Dose = d.Dose.Dose
+	}
+	return &given
+}
+
+// ofDose gives the dangers of a dose that are neither its order's nor answered.
+func (c overdoseCheck) ofDose(d *dose) (dangers finding.List) {
+	c.kg = c.weightFor(d)
 	full, o := d.asOrdered(), d.order
 	for _, l := range slices.Concat(c.limitsOf(d.name, full.Route), c.orderedMaximums(d)) {
 		given, together := c.read(full.Dose), []*dose{d}
@@ -175,22 +220,22 @@ func (c overdoseCheck) ofDose(d *dose) finding.Finding {
 			given, together = c.dayUpTo(d, l)
 		}
 		if danger := c.passes(l, given); danger.Text != "" && !c.accountedFor(d, together, l, given, danger) {
-			return danger
+			dangers = append(dangers, danger)
 		}
 	}
-	return finding.Finding{}
+	return dangers
 }
 
 // accountedFor reports whether a dose's danger needs no hazard of its own. That is so if a reason was given for this dose, or for
 // the last to be written of those that count together. It is also so if its order asks for as much, and has the hazard or
-// a reason, or if a reason covers that much in the order's later doses. An order covers no dose well after its stop.
+// a reason, or if a reason covers that much in the order's later doses. An order covers no dose that is beyond it.
 func (c overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
 	last := slices.MaxFunc(together, func(a, b *dose) int { return byWriting(a.record, b.record) })
 	if answered(finding.AnswersIn(d.record, last.record), danger) {
 		return true
 	}
 	o := d.order
-	if o == nil || o.drugKey != d.name.key || o.Stopped && d.At > o.stoppedAt+record.CloseCare.Milliseconds() {
+	if o == nil || o.drugKey != d.name.key || c.beyondItsOrder(d) {
 		return false
 	}
 	reasons := c.reasonsFor(o)

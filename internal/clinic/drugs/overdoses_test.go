@@ -1,6 +1,7 @@
 package drugs_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -183,7 +184,7 @@ func TestASummaryThatHasDroppedAnOrderRaisesNoHazardForItsDose(t *testing.T) {
 			kept = append(kept, w.Entries[i])
 		}
 	}
-	phone := clinic.Site{Drugs: w.table, MayLack: func(event.Entity) bool { return false }, Read: func(event.Entity) ([]event.Entry, error) { return kept, nil }}
+	phone := clinic.Site{Drugs: w.table, InBrief: func(event.Entity) bool { return true }, Read: func(event.Entity) ([]event.Entry, error) { return kept, nil }}
 	p, err := phone.Patient("P")
 	if err != nil || len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
 		t.Errorf("the summary is %+v (%v)", p, err)
@@ -257,11 +258,101 @@ func TestTheHazardOfOverdoseIsRightAtItsEdges(t *testing.T) {
 			w.write("drug_dose", `{"order":%q,"dose":"4 mg"}`, order)
 			w.write("drug_order", `{"stop":%q}`, order)
 		}, false},
+		"a stopped order that was given in full after a new weight": {func(w *ward) {
+			w.write("vitals", `{"weight":25}`)
+			order := w.write("drug_order", `{"drug":"morphine","dose":"5 mg","every_h":6}`)
+			w.write("vitals", `{"weight":20}`)
+			w.write("drug_dose", `{"order":%q}`, order)
+			w.wait(6 * time.Hour)
+			w.write("drug_dose", `{"order":%q,"dose":"4 mg"}`, order)
+			w.write("drug_order", `{"stop":%q}`, order)
+		}, true},
+		"a dose before many weights": {func(w *ward) {
+			w.write("vitals", `{"weight":4}`)
+			w.write("drug_dose", `{"drug":"morphine","dose":"8 mg"}`)
+			for range 100 {
+				w.wait(time.Hour)
+				w.write("vitals", `{"weight":4.1}`)
+				w.write("vitals", `{"pulse":130}`)
+			}
+			keep := clinic.Care{}.Keep(clinictest.Entity("P"), w.Entries, 10)
+			for i := len(keep) - 1; i >= 0; i-- { // as on a phone of the ward
+				if !keep[i] {
+					w.Entries = slices.Delete(w.Entries, i, i+1)
+				}
+			}
+		}, true},
+		"a dose dated just before a higher weight": {func(w *ward) {
+			w.write("vitals", `{"weight":15}`)
+			w.wait(time.Hour)
+			w.write("vitals", `{"weight":25}`)
+			w.answer("", "drug_dose", `{"drug":"morphine","dose":"5 mg","at":%d}`, w.in(-10*time.Minute))
+		}, false},
+		"a dose from paper, weeks before a higher weight": {func(w *ward) {
+			w.write("vitals", `{"weight":2}`)
+			w.wait(40 * 24 * time.Hour)
+			w.write("vitals", `{"weight":3}`)
+			w.write("drug_dose", `{"drug":"morphine","dose":"0.6 mg","at":%d}`, w.in(-39*24*time.Hour))
+		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := wardWithMaximums(t)
 			test.play(w)
-			knownbug.Expect(t, "N4361", strings.Contains(w.alerts(), "overdose") == test.want, "the alerts are %q", w.alerts())
+			if strings.Contains(w.alerts(), "overdose") != test.want {
+				t.Errorf("the alerts are %q", w.alerts())
+			}
 		})
 	}
+}
+
+func TestADecisionCoversNoFarGreaterExcess(t *testing.T) {
+	for _, kind := range []string{"drug_order", "drug_dose"} {
+		w := wardWithMaximums(t)
+		w.write(kind, `{"drug":"morphine","dose":"15 mg"}`)
+		decide := func(alert string) { w.write("acknowledge", `{"alert":%q,"decision":"tolerant","by":"Li"}`, alert) }
+		first := w.chart().Alerts[0].ID
+		decide(first)
+		weight := w.write("vitals", `{"weight":48}`)
+		w.expect(kind+" at a weight that makes it little worse", []string{w.alerts(), w.chart().Alerts[0].ID}, []string{"", first})
+		w.write("correction", `{"target":%q}`, weight)
+		w.write("vitals", `{"weight":6}`)
+		decide(first)
+		w.expect(kind+" at a baby's weight", w.alerts(), "overdose")
+		decide(w.chart().Alerts[0].ID)
+		w.expect(kind+" decided again", w.alerts(), "")
+	}
+}
+
+func TestAnOrdersReasonCoversOnlyTheDosesThatItAskedFor(t *testing.T) {
+	const dose = `{"order":%q}`
+	for name, order := range map[string]func(*ward) event.ID{
+		"past its end": func(w *ward) event.ID {
+			return w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6,"end":%d}`, w.in(time.Hour))
+		},
+		"for one dose": func(w *ward) event.ID {
+			return w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := wardWithMaximums(t)
+			w.write("vitals", `{"weight":80}`)
+			id := order(w)
+			w.wait(2 * time.Hour)
+			w.write("drug_dose", dose, id)
+			w.expect("its last dose, a little late", w.alerts(), "")
+			w.wait(24 * time.Hour)
+			w.answer("still in pain", "drug_dose", dose, id)
+			w.expect("another by the form, which asks again", w.alerts(), "")
+			w.wait(24 * time.Hour)
+			w.write("drug_dose", dose, id)
+			w.expect("another by the API", w.alerts(), "overdose")
+		})
+	}
+
+	w := wardWithMaximums(t)
+	order := w.answer("tolerant", "drug_order", `{"drug":"morphine","dose":"15 mg","every_h":6}`)
+	w.wait(6 * time.Hour)
+	w.write("drug_dose", dose, order)
+	w.write("drug_order", `{"stop":%q,"at":%d}`, order, w.in(-2*time.Hour))
+	w.expect("a dose before a stop that is dated back", w.alerts(), "")
 }

@@ -115,7 +115,11 @@ func (l *List) checkDose(d *dose, who Patient) finding.List {
 		found = append(found, cmp.Or(notAsOrdered(full.Dose, o.Dose, who.Kg), notAsOrdered(d.Rate, o.Rate, who.Kg)))
 	}
 	found = append(found, finding.Question(l.lastDoseUnknown(d)))
-	found = append(found, o.answers().Settle(l.checkAmount(d, who)...)...)
+	var reasons finding.Answers
+	if o != nil && !l.beyondItsOrder(d) {
+		reasons = o.answers()
+	}
+	found = append(found, reasons.Settle(l.checkAmount(d, who)...)...)
 	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
 		found = append(found, finding.Question(phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text)))
 	}

@@ -91,6 +91,7 @@ type Inbox struct {
 	Entity  event.Entity
 	Acked   map[string]bool
 	decided map[string]*Decision // by alert
+	sizes   map[string][]string  // see decidedSizes
 	Alerts  []Alert              // without their texts
 	// texts puts each in words, which costs more than finding it. A long stay can have thousands that are never shown.
 	texts []func() phrase.Phrase

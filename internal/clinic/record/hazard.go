@@ -1,6 +1,13 @@
 package record
 
-import "lifeboat/internal/model/phrase"
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lifeboat/internal/model/phrase"
+)
 
 // A Decision is what a named carer decided about a hazard, such as to go on giving a drug despite an allergy.
 type Decision struct {
@@ -17,6 +24,39 @@ func (in *Inbox) RaiseHazard(kind string, headline phrase.Phrase, records Histor
 	alert.Decision = in.decided[alert.ID]
 	alert.Acknowledged = alert.Decision != nil
 	return alert
+}
+
+// sizeMark comes before the size in the id of a hazard that has one.
+const sizeMark = ":x"
+
+// RaiseSizedHazard is RaiseHazard for a danger that can grow while its records stay the same. Its id ends in its size, so a
+// decision says what it was about. That covers a hazard of up to leeway times that size, which then has the id that was decided.
+func (in *Inbox) RaiseSizedHazard(kind string, size, leeway float64, headline phrase.Phrase, records History, say Describer) {
+	alert := in.RaiseHazard(kind, headline, records, say)
+	plain := alert.ID
+	if alert.Decision == nil {
+		alert.ID += sizeMark + strconv.FormatFloat(size, 'f', 2, 64)
+	}
+	for _, written := range in.decidedSizes()[plain] {
+		id := plain + sizeMark + written
+		decided, err := strconv.ParseFloat(written, 64)
+		if decision := in.decided[id]; err == nil && size <= decided*leeway && (alert.Decision == nil || alert.Decision.Time < decision.Time) {
+			alert.ID, alert.Decision, alert.Acknowledged = id, decision, true
+		}
+	}
+}
+
+// decidedSizes gives the sizes at which each hazard has been decided, by the rest of its id.
+func (in *Inbox) decidedSizes() map[string][]string {
+	if in.sizes == nil {
+		in.sizes = map[string][]string{}
+		for _, id := range slices.Sorted(maps.Keys(in.decided)) {
+			if plain, size, sized := strings.Cut(id, sizeMark); sized {
+				in.sizes[plain] = append(in.sizes[plain], size)
+			}
+		}
+	}
+	return in.sizes
 }
 
 // Decision gives the latest that an acknowledgement gives about an alert, or nil.

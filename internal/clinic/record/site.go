@@ -17,6 +17,8 @@ type Site struct {
 	Kin func(event.Entity) []event.Entity
 	// MayLack reports whether Read may leave out some of a chain with no sign of it, as a phone's can. The default is that it never does.
 	MayLack func(event.Entity) bool
+	// InBrief reports whether Read may give only a summary of a chain, without its finished orders and earlier doses. The default is that it never does.
+	InBrief func(event.Entity) bool
 	// Staffed reports whether any phone belongs to a ward. The default is that every ward has one.
 	Staffed func(ward string) bool
 	// Author names the phone that wrote an event.

@@ -313,6 +313,7 @@ func (a *App) siteReading(read func(event.Entity) ([]event.Entry, error)) clinic
 		},
 		Kin:         func(entity event.Entity) []event.Entity { return a.files().Kin(entity) },
 		MayLack:     a.mayLackUnlisted,
+		InBrief:     a.keepsInBrief,
 		Staffed:     stays.Among(a.wards()),
 		Author:      func(id event.ID) string { return member(id).Name },
 		Ward:        func(id event.ID) string { return member(id).FirstWard },

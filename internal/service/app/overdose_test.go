@@ -1,6 +1,8 @@
 package app
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +22,37 @@ func TestAWeightPutsAnEarlierOverdoseOnTheBoard(t *testing.T) {
 			if got := ask[[]Row](w.bea, "board", "null")[0].Hazards; len(got) != step.hazards {
 				t.Errorf("after %s the board has the hazards %q", step.vitals, got)
 			}
+		}
+	})
+}
+
+func TestADoseThatNamesAnotherChartsOrderIsAHazardOnThePhoneToo(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.do(func(s *server.Server) { must(0, s.Set(roster.SettingDrugs, "morphine | 10 mg")) })
+		order := w.write(patient("P-2"), "drug_order", `{"drug":"morphine","dose":"5 mg"}`)
+		w.write(patient("P-1"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"50 mg"}`, order))
+		w.work(time.Minute)
+		if row := ask[[]Row](w.bea, "board", "null")[0]; row.Key != "P-1" || len(row.Hazards) != 1 {
+			t.Errorf("the board has the hazards %q for %s", row.Hazards, row.Key)
+		}
+	})
+}
+
+func TestAnotherWardsSummaryRaisesNoHazardForADoseWhoseOrderHadAReason(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		w.do(func(s *server.Server) { must(0, s.Set(roster.SettingDrugs, "morphine | 10 mg")) })
+		w.write(patient("P-2"), "register", `{"ward":"B"}`)
+		const reason = `"answers":[{"code":"limit.over","level":"danger","answer":"tolerant"}]`
+		order := w.write(patient("P-2"), "drug_order", `{"drug":"morphine","dose":"15 mg",`+reason+`}`)
+		w.write(patient("P-2"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"15 mg"}`, order))
+		w.write(patient("P-2"), "note", fmt.Sprintf(`{"text":%q}`, strings.Repeat("Enough to have the chart compacted. ", 200)))
+		w.work(time.Minute)
+		w.bea.mu.Lock()
+		defer w.bea.mu.Unlock()
+		for range w.bea.files().Tidy(now(), w.bea.need()) {
+		}
+		if p := must(w.bea.site().Patient("P-2")); len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
+			t.Errorf("the summary has %d orders, %d doses and the alerts %+v", len(p.Orders), len(p.Doses), p.Alerts)
 		}
 	})
 }

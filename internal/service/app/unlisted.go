@@ -17,6 +17,9 @@ func (a *App) mayLackUnlisted(entity event.Entity) bool {
 	return !listed && (a.lackedSaved || files.Card(entity).Depth == chartcache.Unfollowed || files.Behind(entity) || files.MayHavePast(entity))
 }
 
+// keepsInBrief reports whether the phone has only a summary of a chart, or has yet to fetch the rest.
+func (a *App) keepsInBrief(entity event.Entity) bool { return a.files().Card(entity).Owed }
+
 // noticeLackOfSaved has the units that unstamped records name folded again, when the phone learns that it has missed saved
 // records, or has caught up. A receipt may be among those.
 func (a *App) noticeLackOfSaved(engine phone.Status) {
