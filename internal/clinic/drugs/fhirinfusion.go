@@ -33,6 +33,7 @@ func withReportedChanges(doses []*dose) []*dose {
 		}
 		switch {
 		case status == "completed" && was == "" && wasRunning && d.Rate == "": // a bolus, beside the infusion
+			d.beside = true
 		// With neither an end nor an earlier report, "completed" is also how a start is recorded.
 		case halts(status) || status == "completed" && (ended || was == "in-progress" || halts(was)):
 			if ended {

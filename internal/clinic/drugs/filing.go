@@ -50,6 +50,9 @@ func (l *List) fileDoses() {
 		if o.Shape == Infusion {
 			o.keepOwnRates()
 			o.doses = withReportedChanges(withReplaced(o.doses))
+			if len(o.doses) > 0 {
+				l.infusions = append(l.infusions, o)
+			}
 		}
 	}
 }

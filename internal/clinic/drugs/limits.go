@@ -1,6 +1,7 @@
 package drugs
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -135,16 +136,21 @@ func (l *List) dosesOf(drug *name) []*dose {
 	return slices.Compact(all)
 }
 
-// checkRate compares what an infusion gives in a day at a rate with those of some limits that are for a day, and in its unit.
-// That leaves out further bags and other doses, so a rate that passes is still noted as unchecked.
-func checkRate(limits []limit, o *order, rate string, kg float64) (found finding.List) {
-	given, ordered := o.infusedInADay(rate, kg), o.infusedInADay(o.Rate, kg)
+// checkRate compares what an infusion gives in a day with those of some limits that are for a day, and in its unit. That is the
+// more of what a rate gives alone, and of the sum with the drug's other doses. It notes if any limit could not be held to that sum.
+func checkRate(limits []limit, o *order, rate string, kg float64, sum func(limit) amount) (found finding.List) {
+	alone, ordered, unchecked := o.infusedInADay(rate, kg), o.infusedInADay(o.Rate, kg), false
 	for _, l := range limits {
-		if l.daily && given.comparableTo(l.most) {
-			found = append(found, l.check(given, kg).Because(l.cause(kg), answeredFor(given, ordered).String()))
+		if !l.daily || !alone.comparableTo(l.most) {
+			unchecked = true
+			continue
 		}
+		given := sum(l)
+		unchecked = unchecked || !given.comparableTo(l.most)
+		given = amount{max(given.value, alone.value), alone.unit}
+		found = append(found, l.check(given, kg).Because(l.cause(kg), answeredFor(given, ordered).String()))
 	}
-	if len(limits) > 0 && len(finding.Of(found...)) == 0 {
+	if unchecked && len(finding.Of(found...)) == 0 {
 		return finding.List{finding.Note(phrase.Say("limit.infusion"))}
 	}
 	return found
@@ -209,29 +215,34 @@ func (l limit) check(given amount, kg float64) finding.Finding {
 }
 
 // busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, as a maximum counts it.
-// It is the zero amount if the doses cannot be added up.
-func (l *List) busiestDay(d *dose, daily limit) amount {
+// An infusion is taken to run on as it is. It is the zero amount if the doses cannot be added up.
+func (l *List) busiestDay(d *dose, daily limit, kg float64) amount {
+	flows := l.flowsTowards(daily, d.name, d, func(*dose) float64 { return kg })
+	sum, flowing := newIntake(flows), stepsOf(flows)
 	own := parseAmount(d.asOrdered().Dose)
-	var near []Counted
-	for _, other := range l.dosesOf(d.name) {
-		if max(d.At-other.At, other.At-d.At) >= day || !l.table.countsTowards(daily, other) {
+	if flowing[d.record] {
+		own = amount{unit: daily.most.unit}
+	} else if d.order.isInfusion() {
+		return amount{}
+	}
+	unmeasured := func(o *order) bool { // it may have had no record for a day
+		last := o.doses[len(o.doses)-1]
+		return o.Open() && o.RunningSince != 0 && o.name.shares(d.name) && l.table.countsTowards(daily, last) && !flowing[last.record] && !o.isBolus(last)
+	}
+	if slices.ContainsFunc(l.infusions, unmeasured) {
+		return amount{}
+	}
+	for _, other := range slices.SortedStableFunc(slices.Values(l.dosesOf(d.name)), func(a, b *dose) int { return cmp.Compare(a.At, b.At) }) {
+		if max(d.At-other.At, other.At-d.At) >= day || flowing[other.record] || !l.table.countsTowards(daily, other) {
 			continue
 		}
 		given := other.amountOf(d.name)
 		if !given.comparableTo(own) {
 			return amount{}
 		}
-		near = append(near, Counted{At: other.At, Amount: given.value})
+		sum.add(other.At, given.value)
 	}
-	var sum, most float64
-	first := 0
-	for _, last := range near { // a dose from paper may have later ones
-		for sum += last.Amount; near[first].At <= last.At-day; first++ {
-			sum -= near[first].Amount
-		}
-		most = max(most, sum)
-	}
-	return amount{own.value + most, own.unit}
+	return amount{own.value + sum.busiest(day, d.At, d.At+day-1), own.unit} // a dose from paper may have later ones
 }
 
 // The ways of writing a maximum's "/kg" and "/day".

@@ -33,6 +33,7 @@ type List struct {
 	aliases         map[string]*name // what a name stands for on this chart, by its key in the table
 	aliased         map[string]*name // the same by each name as it is written, once it has been looked up
 	orders          []*order         // in the order of their writing
+	infusions       []*order         // those of them that are infusions, and have had a dose
 	doses           []*dose          // in the order of their giving
 	allergies       []allergy
 	byID            map[event.ID]*order // struck orders too, since a dose may name one
@@ -84,6 +85,7 @@ type dose struct {
 	name   *name  // of its drug or, if it gives none, its order's
 	order  *order // nil if it has none on this chart
 	named  bool   // staff have said which order it is under, or that it is under none
+	beside bool   // FHIR reports it as over and done, while its infusion runs
 
 	sortsAs *record.Record // its record or, for a version that came late, the newer one that it goes before
 	lag     int64          // how far into its minute it sorts, to follow the doses of that minute that its author had seen

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 
 	"lifeboat/internal/clinic/finding"
@@ -32,7 +31,7 @@ type overdoseCheck struct {
 	limits  map[nameAndRoute][]limit
 	reasons map[*order]finding.Answers
 	dangers map[*order]finding.List // see ofOrder
-	totals  map[totalKey][]float64  // see runningTotal
+	totals  map[totalKey]*runningTotal
 }
 
 type nameAndRoute struct {
@@ -56,7 +55,7 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 	}
 	c := overdoseCheck{
 		List: l, weight: weights(), partial: l.mayLackDrugs(), limits: map[nameAndRoute][]limit{},
-		reasons: map[*order]finding.Answers{}, dangers: map[*order]finding.List{}, totals: map[totalKey][]float64{},
+		reasons: map[*order]finding.Answers{}, dangers: map[*order]finding.List{}, totals: map[totalKey]*runningTotal{},
 	}
 	var found []overdose
 	for _, o := range l.orders {
@@ -212,18 +211,27 @@ func (c overdoseCheck) ofDose(d *dose) (dangers finding.List) {
 	for _, l := range slices.Concat(c.limitsOf(d.name, full.Route), c.orderedMaximums(d)) {
 		given, together := c.read(full.Dose), []*dose{d}
 		switch {
-		case o != nil && o.Shape == Infusion && l.daily:
-			given = o.infusedInADay(d.Rate, c.kg)
-		case o != nil && o.Shape == Infusion:
-			continue
 		case l.daily:
 			given, together = c.dayUpTo(d, l)
+			if alone := c.aloneInADay(d); alone.comparableTo(l.most) && !given.exceeds(alone) {
+				given, together = alone, []*dose{d}
+			}
+		case o.isInfusion():
+			continue
 		}
 		if danger := c.passes(l, given); danger.Text != "" && !c.accountedFor(d, together, l, given, danger) {
 			dangers = append(dangers, danger)
 		}
 	}
 	return dangers
+}
+
+// aloneInADay gives what the rate that a dose sets gives in a day. It is zero unless the dose is under an infusion.
+func (c overdoseCheck) aloneInADay(d *dose) amount {
+	if !d.order.isInfusion() {
+		return amount{}
+	}
+	return d.order.infusedInADay(d.Rate, c.kg)
 }
 
 // accountedFor reports whether a dose's danger needs no hazard of its own. That is so if a reason was given for this dose, or for
@@ -276,38 +284,55 @@ func (c overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
 	return limits
 }
 
-// dayUpTo gives how much counts towards a daily maximum in the short day that ends with a dose, and the last of those doses.
-func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
-	doses := c.dosesOf(d.name)
-	last, counted := slices.BinarySearchFunc(doses, d, byGiving)
-	if !counted {
-		return amount{}, nil
-	}
-	first := sort.Search(last, func(i int) bool { return doses[i].At > d.At-shortDay })
-	total := c.runningTotal(d.name, daily)
-	if total[last+1] == total[last] { // it adds nothing that is known
-		return amount{}, nil
-	}
-	return amount{total[last+1] - total[first], daily.most.unit}, record.Tail(doses[first:last+1], record.LeastReach)
+// A runningTotal is the doses of a drug that count towards a maximum, in the order of their giving, and their intake.
+type runningTotal struct {
+	*intake
+	doses   []*dose
+	flowing map[*record.Record]bool // see stepsOf
 }
 
-// runningTotal gives, for each of a drug's doses and for their end, the sum of the earlier ones that count towards a maximum.
-func (c overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
+// dayUpTo gives the most that counts towards a daily maximum in a short day whose last dose is this one, and the last of those
+// doses. Such a day ends with the dose, unless an infusion runs on.
+func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
+	total := c.totalOf(d.name, daily)
+	last, counted := slices.BinarySearchFunc(total.doses, d, byGiving)
+	if !counted || d.order.isInfusion() && !total.flowing[d.record] && !d.order.isBolus(d) { // whose amount may only restate its bag's
+		return amount{}, nil
+	}
+	at := total.times[last]
+	until := at + shortDay - 1
+	if last+1 < len(total.times) {
+		until = min(until, total.times[last+1])
+	}
+	together := record.Tail(total.doses[total.dosesBy(at-shortDay):last+1], record.LeastReach)
+	return amount{total.upTo(last+1).busiest(shortDay, at, until), daily.most.unit}, together
+}
+
+// totalOf leaves out the doses that add nothing that is known. A holder that may lack a pause adds up no infusion.
+func (c overdoseCheck) totalOf(drug *name, daily limit) *runningTotal {
 	key := totalKey{strings.Join(slices.Concat(drug.counted, drug.measured()), "+"), daily.row, daily.route, daily.most.unit}
 	if total, known := c.totals[key]; known {
 		return total
 	}
-	counts := map[nameAndRoute]bool{}
-	total := []float64{0}
+	flows := c.flowsTowards(daily, drug, nil, c.weightFor)
+	flowing := stepsOf(flows)
+	if c.partial {
+		flows = nil
+	}
+	total, counts := &runningTotal{intake: newIntake(flows), flowing: flowing}, map[nameAndRoute]bool{}
 	for _, d := range c.dosesOf(drug) {
-		sum, manner := total[len(total)-1], nameAndRoute{d.name, d.asOrdered().Route}
+		manner := nameAndRoute{d.name, d.asOrdered().Route}
 		if _, known := counts[manner]; !known {
 			counts[manner] = d.isOnly(drug) && c.table.countsTowards(daily, d)
 		}
-		if given := c.readAt(d); counts[manner] && given.comparableTo(daily.most) {
-			sum += given.value
+		given := c.readAt(d)
+		if flowing[d.record] {
+			given = amount{}
+		} else if !counts[manner] || !given.comparableTo(daily.most) || given.value == 0 {
+			continue
 		}
-		total = append(total, sum)
+		total.add(d.At+d.lag, given.value)
+		total.doses = append(total.doses, d)
 	}
 	c.totals[key] = total
 	return total

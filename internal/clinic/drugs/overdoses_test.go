@@ -8,7 +8,6 @@ import (
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/clinictest"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/service/english"
 )
@@ -198,7 +197,9 @@ func TestAnInfusionAndOtherDosesAreAddedUp(t *testing.T) {
 		w.wait(5 * time.Hour)
 		w.write("drug_dose", `{"drug":"morphine","dose":"10 mg","order":"none"}`)
 	}
-	knownbug.Expect(t, "N4209", strings.Contains(w.alerts(), "overdose"), "120 mg in 20 hours gives the alerts %q", w.alerts())
+	if !strings.Contains(w.alerts(), "overdose") {
+		t.Errorf("120 mg in 20 hours gives the alerts %q", w.alerts())
+	}
 }
 
 func TestAReasonCoversNoFarGreaterExcessNorADoseAfterAStop(t *testing.T) {

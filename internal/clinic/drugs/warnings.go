@@ -43,7 +43,7 @@ func (l *List) checkOrder(o *order, who Patient) finding.List {
 	}
 	limits := l.table.limitsOf(o.name, o.Route)
 	if o.Shape == Infusion {
-		found = append(found, checkRate(limits, o, o.Rate, who.Kg)...)
+		found = append(found, checkRate(limits, o, o.Rate, who.Kg, func(limit) amount { return amount{} })...)
 	} else {
 		found = append(found, checkLimits(limits, o, who.Kg, one, func(limit) amount { return o.inADay(who.Kg) })...)
 	}
@@ -64,12 +64,12 @@ func (l *List) checkOrder(o *order, who Patient) finding.List {
 
 // needsFormulary reports whether none of a site's maximums is for what is given at one time. The order may be nil.
 func needsFormulary(limits []limit, o *order) bool {
-	return o != nil && o.Shape == Infusion || !slices.ContainsFunc(limits, func(l limit) bool { return !l.daily })
+	return o.isInfusion() || !slices.ContainsFunc(limits, func(l limit) bool { return !l.daily })
 }
 
 // amount picks the rate for an infusion, and otherwise the dose. The order may be nil.
 func (o *order) amount(dose, rate string) string {
-	if o != nil && o.Shape == Infusion {
+	if o.isInfusion() {
 		return cmp.Or(rate, o.Rate)
 	}
 	return dose
@@ -140,10 +140,10 @@ func (l *List) checkAmount(d *dose, who Patient) (found finding.List) {
 			found = append(found, finding.Question(phrase.Label("limit.unread", written)).Because(written))
 		}
 	}
-	if o != nil && o.Shape == Infusion {
-		return append(found, checkRate(limits, o, cmp.Or(d.Rate, o.Rate), who.Kg)...)
+	inADay := func(daily limit) amount { return l.busiestDay(d, daily, who.Kg) }
+	if o.isInfusion() {
+		return append(found, checkRate(limits, o, cmp.Or(d.Rate, o.Rate), who.Kg, inADay)...)
 	}
-	inADay := func(daily limit) amount { return l.busiestDay(d, daily) }
 	return append(found, checkLimits(limits, o, who.Kg, mostOf(full.Dose, who.Kg), inADay)...)
 }
 

@@ -44,8 +44,8 @@ func TestAnotherWardsSummaryRaisesNoHazardForADoseWhoseOrderHadAReason(t *testin
 		w.write(patient("P-2"), "register", `{"ward":"B"}`)
 		const reason = `"answers":[{"code":"limit.over","level":"danger","answer":"tolerant"}]`
 		order := w.write(patient("P-2"), "drug_order", `{"drug":"morphine","dose":"15 mg",`+reason+`}`)
-		w.write(patient("P-2"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"15 mg"}`, order))
-		w.write(patient("P-2"), "note", fmt.Sprintf(`{"text":%q}`, strings.Repeat("Enough to have the chart compacted. ", 200)))
+		remark := strings.Repeat("Enough to have the chart compacted. ", 600)
+		w.write(patient("P-2"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"15 mg","note":%q}`, order, remark))
 		w.work(time.Minute)
 		w.bea.mu.Lock()
 		defer w.bea.mu.Unlock()
