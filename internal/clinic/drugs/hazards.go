@@ -47,7 +47,7 @@ func (l *List) markAllergies() {
 
 // raiseHazards raises each open order that matches an allergy, and the last dose of each drug that does. A dose's hazard
 // goes by its order, so that one decision covers the order and all the doses of its course. The reason that a form
-// was given for going on with the order is such a decision.
+// was given for going on with the order is such a decision. A later course ends no hazard of a dose that followed the allergy.
 func (l *List) raiseHazards(in *record.Inbox) {
 	raised := map[[2]*record.Record]bool{}
 	raise := func(a allergy, r *record.Record, headline phrase.Phrase) {
@@ -67,24 +67,45 @@ func (l *List) raiseHazards(in *record.Inbox) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(l.given)) {
-		last := record.Tail(l.given[key], 1)[0]
-		cause := last.record
-		if l.ofItsCourse(last) {
-			cause = last.order.record
-		}
-		for _, a := range l.allergiesTo(last.name) {
-			// Whoever records an allergy with the dose before them knows of both: often that dose is how it was found.
-			// Outside systems pass for one author, and are shown no chart.
-			if a.record.ByOutsider() || !l.chart.Knowledge.WroteAfter(a.record, last.record) {
-				raise(a, cause, phrase.Say("alert.allergicDose"))
+		for i, d := range l.lastOfEachCourse(l.given[key]) {
+			cause := d.record
+			if l.ofItsCourse(d) {
+				cause = d.order.record
+			}
+			for _, a := range l.allergiesTo(d.name) {
+				// Whoever records an allergy with the dose before them knows of both: often that dose is how it was found.
+				// Outside systems pass for one author, and are shown no chart.
+				overlooked := a.record.ByOutsider() || !l.chart.Knowledge.WroteAfter(a.record, d.record)
+				if overlooked && (i == 0 || a.record.Written() <= d.record.Written()) {
+					raise(a, cause, phrase.Say("alert.allergicDose"))
+				}
 			}
 		}
 	}
 	in.CutShort = in.CutShort || l.overflow
 }
 
+// lastOfEachCourse gives, latest first, the last of a drug's doses under each order, and the last that is of no course.
+// It gives only the last of all if that matches no allergy.
+func (l *List) lastOfEachCourse(doses []*dose) (last []*dose) {
+	if len(l.allergiesTo(doses[len(doses)-1].name)) == 0 {
+		return doses[len(doses)-1:]
+	}
+	met := map[*order]bool{}
+	for _, d := range slices.Backward(doses) {
+		var course *order
+		if l.ofItsCourse(d) {
+			course = d.order.lastSending()
+		}
+		if !met[course] && len(last) < record.LeastReach {
+			met[course], last = true, append(last, d)
+		}
+	}
+	return last
+}
+
 // ofItsCourse reports whether a dose is what its order asked for. One is not if the order was stopped without knowing of it.
 func (l *List) ofItsCourse(d *dose) bool {
 	o := d.order
-	return o != nil && o.drugKey == d.name.key && !o.record.Struck && (o.stop == nil || l.chart.Knowledge.WroteAfter(o.stop, d.record))
+	return o != nil && o.drugKey == d.name.key && !o.record.Struck && !l.beyondItsOrder(d) && (o.stop == nil || l.chart.Knowledge.WroteAfter(o.stop, d.record))
 }

@@ -3,6 +3,7 @@ package drugs_test
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAnAllergyAgainstAnOpenOrderStaysUntilItIsCorrectedOrDecided(t *testing.T) {
@@ -81,5 +82,32 @@ func TestADecisionDoesNotCoverADoseThatItsOrdersStopDidNotKnowOf(t *testing.T) {
 			w.Write(2, "P", "drug_dose", `{"order":%q}`, order)
 		}
 		w.expect(when, w.alerts(), want)
+	}
+}
+
+func TestAReasonForAnAllergenCoversOnlyItsOwnCourse(t *testing.T) {
+	for _, timing := range []string{`"shape":"once"`, `"every_h":8,"end":"2026-03-01T12:00:00Z"`} {
+		w := newWard(t)
+		w.write("allergy", `{"substance":"penicillin"}`)
+		order := w.answer("test dose", "drug_order", `{"drug":"amoxicillin","dose":"50 mg",%s}`, timing)
+		w.write("drug_dose", `{"order":%q}`, order)
+		w.expect(timing, w.alerts(), "")
+		w.wait(48 * time.Hour)
+		w.write("drug_dose", `{"order":%q,"dose":"1 g"}`, order)
+		w.expect(timing+", two days later", w.alerts(), "allergy")
+	}
+
+	for _, ordered := range []bool{false, true} {
+		w := newWard(t)
+		w.write("allergy", `{"substance":"penicillin"}`)
+		if ordered {
+			w.write("drug_order", `{"drug":"amoxicillin"}`)
+		}
+		w.write("drug_dose", `{"drug":"amoxicillin"}`)
+		hazard := w.chart().Alerts[0].ID
+		w.write("drug_dose", `{"order":%q}`, w.answer("mild rash", "drug_order", `{"drug":"amoxicillin","every_h":8}`))
+		w.expect("an earlier dose's hazard, after a course with a reason", w.alerts(), "allergy")
+		w.write("acknowledge", `{"alert":%q,"by":"Li","decision":"no reaction"}`, hazard)
+		w.expect("once it is decided", w.alerts(), "")
 	}
 }

@@ -110,16 +110,16 @@ func orderedMaximum(written string) limit {
 func (l *List) checkDose(d *dose, who Patient) finding.List {
 	candidates := l.findOrder(d, map[*name][]*order{})
 	full, o := d.asOrdered(), d.order
-	found := append(l.checkDrug(full.Drug, o), finding.Danger(l.notToBeGiven(d)), cmp.Or(l.beforeConfirmed(d), l.tooSoon(d), finding.Question(l.notBegun(d))))
+	covering := o // the order whose answers and decisions hold for the dose
+	if o != nil && l.beyondItsOrder(d) {
+		covering = nil
+	}
+	found := append(l.checkDrug(full.Drug, covering), finding.Danger(l.notToBeGiven(d)), cmp.Or(l.beforeConfirmed(d), l.tooSoon(d), finding.Question(l.notBegun(d))))
 	if o != nil {
 		found = append(found, cmp.Or(notAsOrdered(full.Dose, o.Dose, who.Kg), notAsOrdered(d.Rate, o.Rate, who.Kg)))
 	}
 	found = append(found, finding.Question(l.lastDoseUnknown(d)))
-	var reasons finding.Answers
-	if o != nil && !l.beyondItsOrder(d) {
-		reasons = o.answers()
-	}
-	found = append(found, reasons.Settle(l.checkAmount(d, who)...)...)
+	found = append(found, covering.answers().Settle(l.checkAmount(d, who)...)...)
 	if i := slices.IndexFunc(candidates, func(o *order) bool { return o.DueState != DueNo }); i >= 0 {
 		found = append(found, finding.Question(phrase.Say("warning.mayBeOrdered", "order", candidates[i].Text)))
 	}

@@ -2,10 +2,10 @@ package app
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
+	"lifeboat/internal/core/phone"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
 )
@@ -38,20 +38,23 @@ func TestADoseThatNamesAnotherChartsOrderIsAHazardOnThePhoneToo(t *testing.T) {
 	})
 }
 
-func TestAnotherWardsSummaryRaisesNoHazardForADoseWhoseOrderHadAReason(t *testing.T) {
+func TestAnotherWardsSummaryRaisesNoHazardForADoseWhoseOrderItLacks(t *testing.T) {
 	inWard(t, func(t *testing.T, w *darkWard) {
 		w.do(func(s *server.Server) { must(0, s.Set(roster.SettingDrugs, "morphine | 10 mg")) })
-		w.write(patient("P-2"), "register", `{"ward":"B"}`)
-		const reason = `"answers":[{"code":"limit.over","level":"danger","answer":"tolerant"}]`
-		order := w.write(patient("P-2"), "drug_order", `{"drug":"morphine","dose":"15 mg",`+reason+`}`)
-		remark := strings.Repeat("Enough to have the chart compacted. ", 600)
-		w.write(patient("P-2"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"15 mg","note":%q}`, order, remark))
 		w.work(time.Minute)
+		order := w.write(patient("P-2"), "drug_order", `{"drug":"morphine","dose":"15 mg"}`)
+		w.write(patient("P-2"), "drug_dose", fmt.Sprintf(`{"order":%q,"drug":"morphine","dose":"15 mg"}`, order))
+		time.Sleep(time.Minute) // in which the app files nothing
+		var summary phone.Chart
+		summary.Entity = patient("P-2")
+		w.do(func(s *server.Server) { summary.Entries = must(s.Charts()(summary.Entity, nil))[1:] })
+
 		w.bea.mu.Lock()
 		defer w.bea.mu.Unlock()
-		for range w.bea.files().Tidy(now(), w.bea.need()) {
-		}
-		if p := must(w.bea.site().Patient("P-2")); len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
+		w.bea.files().FileChart(summary, now())
+		site := w.bea.site()
+		site.MayLack = nil // as if the server had listed it
+		if p := must(site.Patient("P-2")); len(p.Orders) != 0 || len(p.Doses) != 1 || len(p.Alerts) != 0 {
 			t.Errorf("the summary has %d orders, %d doses and the alerts %+v", len(p.Orders), len(p.Doses), p.Alerts)
 		}
 	})
