@@ -28,6 +28,7 @@ func File(h record.History, k record.Knowledge) *Chart {
 	c.isSettled = c.settled()
 	periods := c.divide()
 	c.noteFirstFiled(periods)
+	c.noteMovedBack(periods)
 	periodOf := make([]int, len(h))
 	for i, r := range h {
 		if r.Struck {
@@ -95,6 +96,15 @@ func (c *Chart) noteFirstFiled(periods []*Stay) {
 	}
 }
 
+// noteMovedBack finds the moves that alone say that the patient is back. What follows one goes with it, such as a request for a test.
+func (c *Chart) noteMovedBack(periods []*Stay) {
+	for _, r := range c.history.Of(record.KindMove) {
+		if at, sure := c.periodOf(r, periods); !sure && at > 0 && len(periods[at].arrivals) == 0 {
+			periods[at].movedBack = slices.MinFunc(record.History{r, cmp.Or(periods[at].movedBack, r)}, record.ByTimeOfCare)
+		}
+	}
+}
+
 // periodOf gives the index of the period that a record is in, and whether that is beyond doubt.
 func (c *Chart) periodOf(r *record.Record, periods []*Stay) (at int, sure bool) {
 	if len(periods) == 1 {
@@ -154,7 +164,9 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	present := (showsPresence(r) || bounds && r.Kind != record.KindDischarge) && !c.followsDeath(r)
 	sinceFiled := period.firstFiled != nil && r.CareTime() >= period.firstFiled.CareTime()
 	if at > 0 && !sinceFiled && !c.sinceArrival(r, period.arrivals) {
-		if !bounds && (!present || isVitals(r) && len(period.arrivals) > 0) {
+		landmark := r.Kind == record.KindDischarge || r.Kind == record.KindRegister
+		sinceMove := period.movedBack != nil && !landmark && c.after(r, period.movedBack)
+		if !bounds && !sinceMove && (!present || isVitals(r) && len(period.arrivals) > 0) {
 			return at - 1, true
 		}
 		return at, !present
