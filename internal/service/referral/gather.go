@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"lifeboat/internal/clinic"
 	"lifeboat/internal/clinic/drugs"
@@ -14,6 +15,7 @@ import (
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/stays"
 	"lifeboat/internal/clinic/tasks"
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/format/restricted"
 	"lifeboat/internal/model/event"
 	"lifeboat/internal/model/phrase"
@@ -158,7 +160,7 @@ func letterIn(records record.History) Letter {
 }
 
 // Note gives the record that says on the sender's own chart that a patient in care has been referred, as the app's form does.
-// It is not wanted if the staff's own referral is there, or a Note to the same place, with no care since.
+// It is not wanted if the last referral has had no care since, unless the file names another place.
 // Its key is the same until the chart has another record.
 func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted bool) {
 	last := p.LastStay.Records.Of(record.KindReferral).Last()
@@ -166,7 +168,7 @@ func Note(p *clinic.Patient, cover Cover) (key string, _ event.Write, wanted boo
 		return stays.ShowsPresence(r) && r.CareTime() > last.CareTime()+record.CloseCare.Milliseconds()
 	}
 	stands := last != nil && !slices.ContainsFunc(p.LastStay.Records, caredFor)
-	if p.Discharged != "" || stands && (last.Field(fieldOneFile) != "true" || last.Field("to") == cover.To) {
+	if p.Discharged != "" || stands && (cover.To == "" || samePlace(last.Field("to"), cover.To)) {
 		return "", event.Write{}, false
 	}
 	l := cover.Letter
@@ -183,8 +185,21 @@ func (g *gatherer) ofThisStay() record.History {
 	return slices.DeleteFunc(slices.Clone(g.patient.LastStay.Records), func(r *record.Record) bool { return g.own[r.ID] == nil })
 }
 
+// samePlace reports whether two names are of one hospital, as "City" and "city hospital" are.
+func samePlace(a, b string) bool {
+	longer, shorter := strings.Fields(words.Fold(a)), strings.Fields(words.Fold(b))
+	if len(longer) < len(shorter) {
+		longer, shorter = shorter, longer
+	}
+	return len(shorter) > 0 && slices.Equal(longer[:len(shorter)], shorter)
+}
+
+// addLetter fills in what the file's letter leaves out from the staff's own. Of one to another place, it takes only whom to contact here.
 func (g *gatherer) addLetter() {
 	given, recorded := g.Cover.Letter, letterIn(g.ofThisStay())
+	if given.To != "" && recorded.To != "" && !samePlace(given.To, recorded.To) {
+		recorded = Letter{Contact: recorded.Contact}
+	}
 	g.Cover.Letter = Letter{
 		To: cmp.Or(given.To, recorded.To), Reason: cmp.Or(given.Reason, recorded.Reason), Transport: cmp.Or(given.Transport, recorded.Transport),
 		Contact: cmp.Or(given.Contact, recorded.Contact), ContactThere: cmp.Or(given.ContactThere, recorded.ContactThere),
