@@ -39,4 +39,4 @@ None reached its aim, which is 100,000 stories for the charts and 20,000 for eac
 The charts' stories set no maximums, so they do not judge the hazard `overdose`. Later changes to that hazard were not soaked.
 
 In both failed stories of doses, an order was struck and typed again just as its server was destroyed, and only the correction survived. Seed 940000004 then showed [N4207](bugs/N4207-chart-with-no-order-is-called-complete.md).
-By its log, seed 940000626 is the judge's fault: it wants that order to be due, though it was never safe. The judge was not changed. Both fail on `9dc95739` too.
+Seed 940000626 was [the judge's fault](bugs/N4570-the-judge-of-doses-wanted-an-unsaved-order.md): it wanted that order to be due, though it was never safe. Both fail on `9dc95739` too.

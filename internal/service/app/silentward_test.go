@@ -33,9 +33,17 @@ type silentWard struct {
 	serversClock wrongClock
 	doses        []event.ID // so many patients have had their first, in order
 	orders       [silentPatients]struct {
-		id   event.ID
-		body string
+		id    event.ID
+		body  string
+		sends []sending // of its last correction and itself, until they are saved
 	}
+}
+
+// A sending is a write by the API, which its caller must send again if the server is lost before it is saved.
+type sending struct {
+	key   string
+	write event.Write
+	id    event.ID
 }
 
 type nurse struct {
@@ -150,17 +158,56 @@ func (w *silentWard) savesOutsideWrites() bool {
 // A silent phone hears of neither.
 func (w *silentWard) doPaperwork(random *rand.Rand) {
 	next, draw := len(w.doses), random.IntN(4)
+	w.resend()
 	switch {
 	case w.down || w.cut || !w.savesOutsideWrites():
 	case draw == 0 && next < silentPatients:
 		w.t.Log("the order of", patientKey(next), "is typed again")
-		w.write(patient(patientKey(next)), "correction", fmt.Sprintf(`{"target":%q}`, w.orders[next].id))
-		w.orders[next].id = w.write(patient(patientKey(next)), "drug_order", w.orders[next].body)
+		w.send(next, "correction", fmt.Sprintf(`{"target":%q}`, w.orders[next].id))
+		w.orders[next].id = w.send(next, "drug_order", w.orders[next].body)
 	case draw == 1 && next > 0:
 		key := patientKey(random.IntN(next))
 		w.t.Log(key, "is moved")
 		w.write(patient(key), "move", `{"ward":"office"}`)
 	}
+}
+
+// send writes on a patient's chart, and remembers that until it is saved.
+func (w *silentWard) send(i int, kind, body string) event.ID {
+	entity := patient(patientKey(i))
+	id := w.write(entity, kind, body)
+	write := event.Write{Entities: []event.Entity{entity}, Kind: kind, Body: []byte(body)}
+	w.orders[i].sends = append(w.orders[i].sends, sending{fmt.Sprint(w.writes), write, id})
+	return id
+}
+
+// forgetSaved drops the sendings that the server calls saved. Those must outlive it unaided.
+func (w *silentWard) forgetSaved() {
+	w.do(func(srv *server.Server) {
+		for i := range w.orders {
+			w.orders[i].sends = slices.DeleteFunc(w.orders[i].sends, func(s sending) bool {
+				state, _, _ := srv.WriteState(s.id)
+				return state == event.Safe
+			})
+		}
+	})
+}
+
+// resend sends again what a lost server took with it, for the patients who have yet to have their dose.
+func (w *silentWard) resend() {
+	if w.down || w.cut || !w.savesOutsideWrites() {
+		return
+	}
+	w.do(func(srv *server.Server) {
+		for _, o := range w.orders[len(w.doses):] {
+			for _, s := range o.sends {
+				if !srv.Has(s.id) {
+					w.t.Log("a", s.write.Kind, "that was never saved is sent again")
+					must(srv.Submit(s.key, s.write))
+				}
+			}
+		}
+	})
 }
 
 func (w *silentWard) restart(n *nurse) {
@@ -261,6 +308,7 @@ func (w *silentWard) pass(d time.Duration) {
 		}
 	}
 	synctest.Wait()
+	w.forgetSaved()
 	if w.downFor += d; !w.down {
 		w.downFor = 0
 	}
@@ -296,6 +344,7 @@ func (w *silentWard) mend() {
 func (w *silentWard) heal() {
 	w.mend()
 	w.pass(30 * time.Second)
+	w.resend()
 	for _, n := range w.nurses {
 		n.Host().Do(func(p *phone.Phone, _ clock.Now) {
 			for _, m := range p.Roster().Members() {
