@@ -200,7 +200,8 @@ func (c *Chart) canOnlyEnd(discharge, arrival, previous *record.Record) bool {
 	}
 	named := c.names.named(discharge) == arrival
 	if previous == nil {
-		return named || !slices.ContainsFunc(c.history, earlierCare)
+		// With one stay on the chart, a colleague has no other to name, though theirs may still be on paper.
+		return discharge.ID.Phone == arrival.ID.Phone && (named || !slices.ContainsFunc(c.history, earlierCare))
 	}
 	return named && !slices.ContainsFunc(c.presencesSince(previous), earlierCare)
 }
