@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 
 	"lifeboat/internal/clinic/finding"
@@ -28,9 +27,11 @@ type overdoseCheck struct {
 	*List
 	weight  func(at int64) float64
 	kg      float64 // at the time of the record that is being checked
+	partial bool    // see mayLackDrugs
 	limits  map[nameAndRoute][]limit
 	reasons map[*order]finding.Answers
-	totals  map[totalKey][]float64 // see runningTotal
+	dangers map[*order]finding.List // see ofOrder
+	totals  map[totalKey]*runningTotal
 }
 
 type nameAndRoute struct {
@@ -40,10 +41,10 @@ type nameAndRoute struct {
 
 type totalKey struct{ drug, row, route, unit string }
 
-// An overdose is a record that passes a maximum, with the danger that its form had or would have had.
+// An overdose is a record that passes a maximum, with the dangers that its form had or would have had.
 type overdose struct {
-	record *record.Record
-	danger finding.Finding
+	record  *record.Record
+	dangers finding.List
 }
 
 // RaiseOverdoses raises a hazard for each open order and given dose of a stay that passes a maximum, unless a form was
@@ -52,7 +53,10 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 	if !l.table.HasMaximums() && !slices.ContainsFunc(l.orders, func(o *order) bool { return o.MaxDaily != "" }) {
 		return
 	}
-	c := overdoseCheck{List: l, weight: weights(), limits: map[nameAndRoute][]limit{}, reasons: map[*order]finding.Answers{}, totals: map[totalKey][]float64{}}
+	c := overdoseCheck{
+		List: l, weight: weights(), partial: l.mayLackDrugs(), limits: map[nameAndRoute][]limit{},
+		reasons: map[*order]finding.Answers{}, dangers: map[*order]finding.List{}, totals: map[totalKey]*runningTotal{},
+	}
 	var found []overdose
 	for _, o := range l.orders {
 		dangers := c.ofOrder(o)
@@ -60,26 +64,37 @@ func (l *List) RaiseOverdoses(in *record.Inbox, inStay func(*record.Record) bool
 			continue
 		}
 		answers := o.answers()
-		if i := slices.IndexFunc(dangers, func(danger finding.Finding) bool { return !answered(answers, danger) }); i >= 0 {
-			found = append(found, overdose{o.record, dangers[i]})
+		unanswered := slices.DeleteFunc(slices.Clone(dangers), func(danger finding.Finding) bool { return answered(answers, danger) })
+		if len(unanswered) > 0 {
+			found = append(found, overdose{o.record, unanswered})
 		}
 	}
 	for _, d := range l.doses {
-		if d.Given && d.record.Origin() == "" && inStay(d.record) && !l.mayLackOrderOf(d) {
-			if danger := c.ofDose(d); danger.Text != "" {
-				found = append(found, overdose{d.record, danger})
+		if d.Given && d.record.Origin() == "" && inStay(d.record) && !c.mayLackOrderOf(d) {
+			if dangers := c.ofDose(d); len(dangers) > 0 {
+				found = append(found, overdose{d.record, dangers})
 			}
 		}
 	}
 	for _, over := range found {
-		in.RaiseHazard(record.AlertOverdose, phrase.Join(" ", over.danger.Text, phrase.Say("alert.overdose")), record.History{over.record}, l.chart.Describe)
+		worst := slices.MaxFunc(over.dangers, func(a, b finding.Finding) int { return cmp.Compare(excessIn(a.Cause), excessIn(b.Cause)) })
+		headline := phrase.Join(" ", worst.Text, phrase.Say("alert.overdose"))
+		in.RaiseSizedHazard(record.AlertOverdose, excessIn(worst.Cause), weightVaries, headline, record.History{over.record}, l.chart.Describe)
 	}
+}
+
+// mayLackDrugs reports whether the holder may have only some of the chart's orders and doses.
+func (l *List) mayLackDrugs() bool {
+	site := l.chart.Site
+	return slices.ContainsFunc(l.chart.Chains, func(chain event.Entity) bool {
+		return site.InBrief != nil && site.InBrief(chain) || site.MayLack != nil && site.MayLack(chain)
+	})
 }
 
 // mayLackOrderOf reports whether the holder may have dropped a dose's order, and with it any reason that was given there.
 // A phone's summary of another ward's chart keeps the last dose of an order that has ended, and not the order.
-func (l *List) mayLackOrderOf(d *dose) bool {
-	return d.Order != event.ID{} && d.order == nil && l.chart.Site.MayLack != nil
+func (c overdoseCheck) mayLackOrderOf(d *dose) bool {
+	return c.partial && d.Order != event.ID{} && d.order == nil
 }
 
 // answered reports whether a reason was given for passing a maximum of the same sort, and by about as many times.
@@ -123,9 +138,15 @@ func (c overdoseCheck) read(written string) amount {
 	return cmp.Or(mostOf(plain, c.kg), product(plain))
 }
 
-// readAt reads a dose at the weight of its own time.
+// weightFor gives the weight of a dose's time or, if that is more, the one that its form had within a day.
+// A patient is often weighed just after a dose, and before it is typed.
+func (c overdoseCheck) weightFor(d *dose) float64 {
+	return max(c.weight(d.At), c.weight(min(max(d.record.Written(), d.At), d.At+day)))
+}
+
+// readAt reads a dose at its own weight.
 func (c overdoseCheck) readAt(d *dose) amount {
-	c.kg = c.weight(d.At)
+	c.kg = c.weightFor(d)
 	return c.read(d.asOrdered().Dose)
 }
 
@@ -142,16 +163,28 @@ func (c overdoseCheck) asks(o *order, l limit) amount {
 	return c.read(o.Dose)
 }
 
-// ofOrder gives the dangers of an order that is open, or has had a dose. One that has ended goes by the weight at its last.
-func (c overdoseCheck) ofOrder(o *order) (dangers finding.List) {
-	switch {
-	case o.record.Struck || !o.Open() && o.ownDose == 0:
-		return nil
-	case o.Open():
-		c.kg = c.weight(math.MaxInt64)
-	default:
-		c.kg = c.weight(o.ownDose)
+// ofOrder gives the dangers of an order that is open, or that had a dose which was too much. One that has ended goes by the
+// weight at its last.
+func (c overdoseCheck) ofOrder(o *order) finding.List {
+	dangers, known := c.dangers[o]
+	if known || o.record.Struck {
+		return dangers
 	}
+	if o.Open() {
+		dangers = c.askedAt(o, c.weight(math.MaxInt64))
+	} else if given := slices.DeleteFunc(slices.Clone(o.doses), func(d *dose) bool { return !d.Given }); len(given) > 0 {
+		dangers = c.askedAt(o, c.weightFor(given[len(given)-1]))
+		if len(dangers) > 0 && !slices.ContainsFunc(given, func(d *dose) bool { return len(c.askedAt(o.asGiven(d), c.weightFor(d))) > 0 }) {
+			dangers = nil
+		}
+	}
+	c.dangers[o] = dangers
+	return dangers
+}
+
+// askedAt gives the dangers of what an order asks for, at a weight.
+func (c overdoseCheck) askedAt(o *order, kg float64) (dangers finding.List) {
+	c.kg = kg
 	for _, l := range c.limitsOf(o.name, o.Route) {
 		if danger := c.passes(l, c.asks(o, l)); danger.Text != "" {
 			dangers = append(dangers, danger)
@@ -160,37 +193,57 @@ func (c overdoseCheck) ofOrder(o *order) (dangers finding.List) {
 	return dangers
 }
 
-// ofDose gives the first danger of a dose that is neither its order's nor answered.
-func (c overdoseCheck) ofDose(d *dose) finding.Finding {
-	c.kg = c.weight(d.At)
+// asGiven gives the order as it would be if it had asked for what one of its doses had. An amount that cannot be read is as ordered.
+func (o *order) asGiven(d *dose) *order {
+	given := *o
+	if o.Shape == Infusion && inAnHour(d.Rate, 1).comparableTo(inAnHour(o.Rate, 1)) {
+		given.Rate = d.Rate
+	} else if o.Shape != Infusion && mostOf(d.Dose.Dose, 1).comparableTo(mostOf(o.Dose, 1)) {
+		given.Dose = d.Dose.Dose
+	}
+	return &given
+}
+
+// ofDose gives the dangers of a dose that are neither its order's nor answered.
+func (c overdoseCheck) ofDose(d *dose) (dangers finding.List) {
+	c.kg = c.weightFor(d)
 	full, o := d.asOrdered(), d.order
 	for _, l := range slices.Concat(c.limitsOf(d.name, full.Route), c.orderedMaximums(d)) {
 		given, together := c.read(full.Dose), []*dose{d}
 		switch {
-		case o != nil && o.Shape == Infusion && l.daily:
-			given = o.infusedInADay(d.Rate, c.kg)
-		case o != nil && o.Shape == Infusion:
-			continue
 		case l.daily:
 			given, together = c.dayUpTo(d, l)
+			if alone := c.aloneInADay(d); alone.comparableTo(l.most) && !given.exceeds(alone) {
+				given, together = alone, []*dose{d}
+			}
+		case o.isInfusion():
+			continue
 		}
 		if danger := c.passes(l, given); danger.Text != "" && !c.accountedFor(d, together, l, given, danger) {
-			return danger
+			dangers = append(dangers, danger)
 		}
 	}
-	return finding.Finding{}
+	return dangers
+}
+
+// aloneInADay gives what the rate that a dose sets gives in a day. It is zero unless the dose is under an infusion.
+func (c overdoseCheck) aloneInADay(d *dose) amount {
+	if !d.order.isInfusion() {
+		return amount{}
+	}
+	return d.order.infusedInADay(d.Rate, c.kg)
 }
 
 // accountedFor reports whether a dose's danger needs no hazard of its own. That is so if a reason was given for this dose, or for
 // the last to be written of those that count together. It is also so if its order asks for as much, and has the hazard or
-// a reason, or if a reason covers that much in the order's later doses. An order covers no dose well after its stop.
+// a reason, or if a reason covers that much in the order's later doses. An order covers no dose that is beyond it.
 func (c overdoseCheck) accountedFor(d *dose, together []*dose, l limit, given amount, danger finding.Finding) bool {
 	last := slices.MaxFunc(together, func(a, b *dose) int { return byWriting(a.record, b.record) })
 	if answered(finding.AnswersIn(d.record, last.record), danger) {
 		return true
 	}
 	o := d.order
-	if o == nil || o.drugKey != d.name.key || o.Stopped && d.At > o.stoppedAt+record.CloseCare.Milliseconds() {
+	if o == nil || o.drugKey != d.name.key || c.beyondItsOrder(d) {
 		return false
 	}
 	reasons := c.reasonsFor(o)
@@ -231,38 +284,55 @@ func (c overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
 	return limits
 }
 
-// dayUpTo gives how much counts towards a daily maximum in the short day that ends with a dose, and the last of those doses.
-func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
-	doses := c.dosesOf(d.name)
-	last, counted := slices.BinarySearchFunc(doses, d, byGiving)
-	if !counted {
-		return amount{}, nil
-	}
-	first := sort.Search(last, func(i int) bool { return doses[i].At > d.At-shortDay })
-	total := c.runningTotal(d.name, daily)
-	if total[last+1] == total[last] { // it adds nothing that is known
-		return amount{}, nil
-	}
-	return amount{total[last+1] - total[first], daily.most.unit}, record.Tail(doses[first:last+1], record.LeastReach)
+// A runningTotal is the doses of a drug that count towards a maximum, in the order of their giving, and their intake.
+type runningTotal struct {
+	*intake
+	doses   []*dose
+	flowing map[*record.Record]bool // see stepsOf
 }
 
-// runningTotal gives, for each of a drug's doses and for their end, the sum of the earlier ones that count towards a maximum.
-func (c overdoseCheck) runningTotal(drug *name, daily limit) []float64 {
+// dayUpTo gives the most that counts towards a daily maximum in a short day whose last dose is this one, and the last of those
+// doses. Such a day ends with the dose, unless an infusion runs on.
+func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
+	total := c.totalOf(d.name, daily)
+	last, counted := slices.BinarySearchFunc(total.doses, d, byGiving)
+	if !counted || d.order.isInfusion() && !total.flowing[d.record] && !d.order.isBolus(d) { // whose amount may only restate its bag's
+		return amount{}, nil
+	}
+	at := total.times[last]
+	until := at + shortDay - 1
+	if last+1 < len(total.times) {
+		until = min(until, total.times[last+1])
+	}
+	together := record.Tail(total.doses[total.dosesBy(at-shortDay):last+1], record.LeastReach)
+	return amount{total.upTo(last+1).busiest(shortDay, at, until), daily.most.unit}, together
+}
+
+// totalOf leaves out the doses that add nothing that is known. A holder that may lack a pause adds up no infusion.
+func (c overdoseCheck) totalOf(drug *name, daily limit) *runningTotal {
 	key := totalKey{strings.Join(slices.Concat(drug.counted, drug.measured()), "+"), daily.row, daily.route, daily.most.unit}
 	if total, known := c.totals[key]; known {
 		return total
 	}
-	counts := map[nameAndRoute]bool{}
-	total := []float64{0}
+	flows := c.flowsTowards(daily, drug, nil, c.weightFor)
+	flowing := stepsOf(flows)
+	if c.partial {
+		flows = nil
+	}
+	total, counts := &runningTotal{intake: newIntake(flows), flowing: flowing}, map[nameAndRoute]bool{}
 	for _, d := range c.dosesOf(drug) {
-		sum, manner := total[len(total)-1], nameAndRoute{d.name, d.asOrdered().Route}
+		manner := nameAndRoute{d.name, d.asOrdered().Route}
 		if _, known := counts[manner]; !known {
 			counts[manner] = d.isOnly(drug) && c.table.countsTowards(daily, d)
 		}
-		if given := c.readAt(d); counts[manner] && given.comparableTo(daily.most) {
-			sum += given.value
+		given := c.readAt(d)
+		if flowing[d.record] {
+			given = amount{}
+		} else if !counts[manner] || !given.comparableTo(daily.most) || given.value == 0 {
+			continue
 		}
-		total = append(total, sum)
+		total.add(d.At+d.lag, given.value)
+		total.doses = append(total.doses, d)
 	}
 	c.totals[key] = total
 	return total
