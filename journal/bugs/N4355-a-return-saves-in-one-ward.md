@@ -10,6 +10,6 @@
 
 **What was not chosen.** To hold back `safe` until a second ward answers would stop all saving at a site where one ward works alone. The census of copies could mend it across restarts, but it does not run while history is being fetched, which is when this happens.
 
-**Left.** The list is in memory. If the server restarts again before another ward has answered, the next sync makes that copy.
+**Left.** The list was in memory, and had no pictures: see [N4500](N4500-second-ward-forgotten-at-a-restart.md) and [N4501](N4501-a-picture-stays-in-one-ward.md).
 
 **Test.** `TestAWardThatAnswersLateIsGivenWhatWasSavedWithoutIt`. The tester's script showed none in one ward in 1,911 saved writes, over nine restarts.

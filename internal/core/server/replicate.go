@@ -28,7 +28,9 @@ func (s *Server) countCopies() {
 
 func (s *Server) spreadCopies() {
 	if s.writes.replicator.SecondWardDue() {
-		s.writes.replicator.SpreadToSecondWard(replication.Round{PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions()})
+		s.writes.replicator.SpreadToSecondWard(replication.Round{
+			Rebuilding: s.wasWorking, PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions(), Thick: s.upkeep.accounts.Thick(),
+		})
 	}
 	if !s.writes.replicator.CopiesDue(s.rebuild.planner.Busy()) {
 		return

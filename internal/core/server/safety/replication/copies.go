@@ -27,6 +27,7 @@ type Round struct {
 	PhonesFull    bool // what room is left is kept for repairs
 
 	Large      event.Spans  // the large bodies, whose copies are made by another part
+	Thick      event.Spans  // the entries that are safe as shares
 	Compacting []event.Span // the pages that are about to be made
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 // A write does not wait for a second ward that is out of reach, and when a server returns one ward's phones may well answer
 // first. The other wards drop the copies that they carry once it is safe. So it gets a fourth keeper, as soon as one of them can
-// take it.
+// take it. A server that has just started does not know which entries those are, and works that out from the phones' reports.
 
 // secondWardEvery is how often such a keeper is looked for.
 const secondWardEvery = 500 * time.Millisecond
@@ -25,6 +26,9 @@ type oneWard struct {
 	// Those that were here at the last look are left to the syncs at the next. A phone that has been away so long syncs as it connects.
 	older  event.Spans
 	lookAt time.Duration
+	// inheritUntil is when the entries from before the server's start are left to the syncs too. It is zero until the first look.
+	inheritUntil time.Duration
+	settled      event.Spans // those of them that two wards have been seen to hold
 
 	keeper *clients.Session // the last that was sent some
 	sent   event.Spans
@@ -60,7 +64,42 @@ func (r *Replicator) noteKeepers(among []*clients.Client, safe event.Spans) {
 // SecondWardDue reports whether it is time for SpreadToSecondWard.
 func (r *Replicator) SecondWardDue() bool {
 	w := &r.oneWard
-	return len(w.entries) > 0 && r.now() >= w.dueAt && !r.clients.NoCustody
+	return (len(w.entries) > 0 || r.inheriting()) && r.now() >= w.dueAt && !r.clients.NoCustody
+}
+
+func (r *Replicator) inheriting() bool {
+	return r.oneWard.inheritUntil == 0 || r.now() < r.oneWard.inheritUntil
+}
+
+// findInherited gives the entries from before the server's start that one ward keeps, and that no other has.
+// With under three known keepers, one of another ward may have yet to report. Such an entry therefore waits for the rebuild,
+// and is left alone if a sync has ever given it to another ward.
+func (r *Replicator) findInherited(round Round) event.Spans {
+	w := &r.oneWard
+	open := r.history.Extent.Minus(r.stampedHere).Minus(r.unsafe).Minus(w.settled).Minus(round.Thick)
+	var copies []event.Spans
+	for _, h := range r.clients.All {
+		if kept := r.clients.Kept(h, open); len(kept) > 0 {
+			copies = append(copies, kept)
+		}
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	kept := shareplan.LayersOf(copies, event.SafeCopies)
+	has, hasHad := map[string]event.Spans{}, map[string]event.Spans{}
+	for _, h := range r.clients.All {
+		if h.Member.Ward != noWard && r.clients.Counts(h) {
+			ward, whole := wardOf(h), kept[0].Intersect(h.Holdings.Whole)
+			has[ward] = has[ward].Union(whole)
+			hasHad[ward] = hasHad[ward].Union(whole).Union(kept[0].Intersect(h.Holdings.Paged))
+		}
+	}
+	w.settled = w.settled.Union(inTwo(has))
+	if round.Rebuilding {
+		return kept.Top().Minus(w.settled)
+	}
+	return kept.Top().Union(kept[0].Minus(inTwo(hasHad))).Minus(w.settled)
 }
 
 // SpreadToSecondWard has one delivery on its way at a time.
@@ -70,24 +109,33 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 		w.entries = w.entries.Minus(w.older)
 		w.older, w.lookAt = w.entries, r.now()+awaitedFor
 	}
+	w.inheritUntil = cmp.Or(w.inheritUntil, r.now()+awaitedFor)
 	if !inTwoWards(r.clients.Online) {
 		return
 	}
-	byWard := r.keptByWard(r.clients.All, w.entries)
-	w.entries = r.history.Ledger.Held(round.withoutLarge(w.entries.Minus(inTwo(byWard))))
+	wanted := w.entries
+	if r.inheriting() {
+		wanted = wanted.Union(r.findInherited(round))
+	}
+	byWard := r.keptByWard(r.clients.All, wanted)
+	wanted = r.history.Ledger.Held(round.withoutLarge(wanted.Minus(inTwo(byWard))))
+	w.entries = w.entries.Intersect(wanted)
 	failed := w.keeper
-	if len(w.sent.Intersect(w.entries)) == 0 {
+	if len(w.sent.Intersect(wanted)) == 0 {
 		failed = nil
 	} else if r.now()-w.sentAt < recopyPatience && !failed.Closed && !failed.Stalled {
 		return
 	}
 	w.keeper, w.sent = nil, nil
+	if len(wanted) == 0 {
+		return
+	}
 	for c := range r.Keepers {
 		h := c.Client
 		if c == failed || h.Member.Ward == noWard || !r.lanes.Idle(c, delivery.Bulk) {
 			continue
 		}
-		lacked := r.copiable(w.entries).Minus(byWard[wardOf(h)]).Minus(c.Released)
+		lacked := r.copiable(wanted).Minus(byWard[wardOf(h)]).Minus(c.Released)
 		if room := min(h.Space.Free-h.Space.Owed, RecopyBytes); len(lacked) > 0 && room > 0 && !round.PhonesFull {
 			w.keeper, w.sentAt = c, r.now()
 			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {

@@ -126,7 +126,8 @@ func (l *Large) Spread(coded event.Spans, early bool) {
 	l.busy, l.takerCame = false, false
 	pages, _ := a.Catalogue()
 	l.budget = l.budgetFor(pages)
-	short, misplaced := l.shortOfCopies(coded)
+	album := a.album()
+	short, misplaced := l.shortOfCopies(coded, album)
 	var spans []event.Span
 	for _, body := range short {
 		spans = append(spans, body.Span)
@@ -148,6 +149,7 @@ func (l *Large) Spread(coded event.Spans, early bool) {
 			choose(chosen, takers, body.item, shareplan.Place(body.Large, takers))
 		}
 	}
+	l.placeInSecondWard(chosen, takers, album)
 	made := delivery.Sources{}
 	for i, items := range chosen {
 		l.send(made, sessions[i], items)

@@ -23,9 +23,8 @@ type shortBody struct {
 
 // shortOfCopies lists the large bodies with too few copies: the thinnest repairs first, and then the new ones.
 // It also lists those that would have too few without the copies that their phones have no room for.
-func (l *Large) shortOfCopies(coded event.Spans) (short, misplaced []shortBody) {
+func (l *Large) shortOfCopies(coded event.Spans, album *shareplan.Album) (short, misplaced []shortBody) {
 	h := l.accounts.history
-	album := l.accounts.album()
 	copies, excess := l.countCopies(album)
 	l.given = l.given.Union(coded)
 	awaited := l.replicator.Unsafe().Union(l.accounts.Leaving())

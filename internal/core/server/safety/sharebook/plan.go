@@ -163,6 +163,7 @@ func (s *Shares) planLarge(c *clients.Session, appetite *wire.Appetite, pages sh
 }
 
 // spareCopies is a phone's copies of large bodies that three other phones keep, or whose shares are thick.
+// It keeps one that those have all in one other ward.
 // A copy that its phone has no room for is the first to go, so no other is released on the strength of it.
 func (l *Large) spareCopies(h *clients.Client, album *shareplan.Album) event.Spans {
 	a := l.accounts
@@ -174,5 +175,5 @@ func (l *Large) spareCopies(h *clients.Client, album *shareplan.Album) event.Spa
 			elsewhere.Add(a.clients.Kept(other, its).Minus(a.phones.Of(other).large.excess.Minus(ownExcess)))
 		}
 	}
-	return elsewhere.Top().Union(its.Intersect(album.Thick()))
+	return elsewhere.Top().Minus(l.onlyInSecondWard(h, its.Minus(ownExcess))).Union(its.Intersect(album.Thick()))
 }
