@@ -12,8 +12,7 @@ import (
 // Each of these stories is expected to fail, in the words of its own bug. Any other failure is a new one.
 func TestStoriesOfKnownBugs(t *testing.T) {
 	for id, failure := range map[string]string{
-		"N971":  `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
-		"N4451": `care waited: .* is still stamped on phone-3$`,
+		"N971": `\(views_settle\): .* is not copied; holders that have it locked: [1-9]$`,
 	} {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()

@@ -74,9 +74,10 @@ func (s *Syncer) bytesOf(set event.Spans) (bytes int64) {
 }
 
 // refillPages is the pages that a phone which is to keep everything has had, and no longer has whole. It takes the
-// newest first, as far as they fit beside all else that the phone holds.
+// newest first, as far as they fit beside all else that the phone holds. With no custody, nothing else would copy a page
+// that has an unsafe write, so any phone is sent that.
 func (s *Syncer) refillPages(h *clients.Client, a *wire.Appetite, pages shareplan.Pages, coming []runstore.Item) (again []runstore.Item) {
-	if !a.KeepAll || a.Scoped || a.MaxAge != 0 {
+	if !a.KeepAll && !s.NoCustody || a.Scoped || a.MaxAge != 0 {
 		return nil
 	}
 	room := a.Room - a.Room/unpagedPart - a.ShareBytes
@@ -92,7 +93,9 @@ func (s *Syncer) refillPages(h *clients.Client, a *wire.Appetite, pages sharepla
 			room -= int64(page.Size)
 		case h.Holdings.Paged.Covers(page.Span):
 			room -= int64(page.EssentialBytes)
-			lost = append(lost, page)
+			if a.KeepAll || s.Replicator.Unsafe().Overlaps(page.Span) {
+				lost = append(lost, page)
+			}
 		}
 	}
 	for _, page := range slices.Backward(lost) {
