@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"time"
 
 	"lifeboat/internal/core/server/known/history"
 	"lifeboat/internal/core/server/rebuild/rollcall"
@@ -30,6 +31,7 @@ func (s *Server) spreadCopies() {
 	if s.writes.replicator.SecondWardDue() {
 		s.writes.replicator.SpreadToSecondWard(replication.Round{
 			Rebuilding: s.wasWorking, PhonesFull: s.upkeep.accounts.PhonesFull(), Large: s.upkeep.large.Positions(), Thick: s.upkeep.accounts.Thick(),
+			Recent: s.recentPages,
 		})
 	}
 	if !s.writes.replicator.CopiesDue(s.rebuild.planner.Busy()) {
@@ -44,6 +46,13 @@ func (s *Server) spreadCopies() {
 		Large:         s.upkeep.large.Positions(),
 		Compacting:    s.upkeep.compactor.Pending(),
 	})
+}
+
+// recentPages is those whose last stamp is within two sync periods of now.
+func (s *Server) recentPages() event.Spans {
+	pages, _ := s.upkeep.accounts.Catalogue()
+	now := time.UnixMilli(s.clock.Wall())
+	return pages.Where(func(i int) bool { return now.Sub(time.Unix(pages[i].Time, 0)).Abs() <= 2*s.cfg.SyncPeriod })
 }
 
 func (s *Server) sendReceipts() {

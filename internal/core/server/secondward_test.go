@@ -38,12 +38,18 @@ func (s *site) expectOutlivesAllBut(survivors []*phone.Phone) {
 	}
 }
 
-func TestWhatWasSavedInOneWardReachesAnotherAfterTheServersLoss(t *testing.T) {
+func TestWhatWasSavedInOneWardReachesAnotherWhenThatAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(*site)
 		back  int // of the first ward's phones
 	}{
 		"a restart": {(*site).restart, 4}, "a replacement": {(*site).replace, 4}, "a restart with keepers asleep": {(*site).restart, 2},
+		"a restart with the first ward gone": {(*site).restart, 0},
+		"the first ward's going": {func(s *site) {
+			for i := 0; i < len(s.phones); i += 2 {
+				s.putAway(handset{Phone: s.phones[i]})
+			}
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, awake, asleep := withAWardAsleep(t)

@@ -26,9 +26,10 @@ type Round struct {
 	CoreToSpare   bool // the host could compress a backlog's copies without slowing the rebuild
 	PhonesFull    bool // what room is left is kept for repairs
 
-	Large      event.Spans  // the large bodies, whose copies are made by another part
-	Thick      event.Spans  // the entries that are safe as shares
-	Compacting []event.Span // the pages that are about to be made
+	Large      event.Spans        // the large bodies, whose copies are made by another part
+	Recent     func() event.Spans // gives the pages of the last few minutes, which syncs may not have spread
+	Thick      event.Spans        // the entries that are safe as shares
+	Compacting []event.Span       // the pages that are about to be made
 }
 
 func (round Round) withoutLarge(set event.Spans) event.Spans {

@@ -27,6 +27,7 @@
 //
 //   - All three keepers can be in one ward if no phone of another is in reach, has room and is fast, or if those that are tried
 //     stay silent for about a second. A phone with no ward counts as in any.
+//   - After a server's start, a large body gets a keeper in a second ward once its three keepers have reported, or at a sync.
 //   - What a rebuild recovered of an incomplete page is copied to three phones only where they have room, up to 16,384
 //     stretches each.
 //   - Where each disk sync takes 50 ms or more, one write in 100 takes over a second to be safe.

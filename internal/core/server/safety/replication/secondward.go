@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/core/server/air/delivery"
 	"lifeboat/internal/core/server/known/clients"
 	"lifeboat/internal/core/server/safety/shareplan"
+	"lifeboat/internal/format/roster"
 	"lifeboat/internal/model/event"
 )
 
@@ -16,7 +18,7 @@ import (
 // first. The other wards drop the copies that they carry once it is safe. So it gets a fourth keeper, as soon as one of them can
 // take it. A server that has just started does not know which entries those are, and works that out from the phones' reports.
 
-// secondWardEvery is how often such a keeper is looked for.
+// secondWardEvery is how often such a keeper is looked for, for each five hundred phones.
 const secondWardEvery = 500 * time.Millisecond
 
 // oneWard is the entries that became safe with their keepers in one ward.
@@ -71,52 +73,69 @@ func (r *Replicator) inheriting() bool {
 	return r.oneWard.inheritUntil == 0 || r.now() < r.oneWard.inheritUntil
 }
 
-// findInherited gives the entries from before the server's start that one ward keeps, and that no other has.
-// With under three known keepers, one of another ward may have yet to report. Such an entry therefore waits for the rebuild,
-// and is left alone if a sync has ever given it to another ward.
-func (r *Replicator) findInherited(round Round) event.Spans {
+// findInherited gives the entries from before the server's start that are not known to be in two wards. The sure ones have three
+// keepers. Any other may have a keeper that has yet to report, so it waits for the rebuild, and goes only to a ward that has never
+// had it. That ward's next sync would bring it in any case.
+func (r *Replicator) findInherited(round Round) (sure, unsure event.Spans, hasHad map[string]event.Spans) {
 	w := &r.oneWard
 	open := r.history.Extent.Minus(r.stampedHere).Minus(r.unsafe).Minus(w.settled).Minus(round.Thick)
+	if len(open) == 0 {
+		return nil, nil, nil
+	}
 	var copies []event.Spans
 	for _, h := range r.clients.All {
 		if kept := r.clients.Kept(h, open); len(kept) > 0 {
 			copies = append(copies, kept)
 		}
 	}
-	if len(copies) == 0 {
-		return nil
-	}
 	kept := shareplan.LayersOf(copies, event.SafeCopies)
+	if open = open.Intersect(kept[0].Union(round.Recent())); len(open) == 0 { // the rest may be in shares, which is how it should stay
+		return nil, nil, nil
+	}
 	has, hasHad := map[string]event.Spans{}, map[string]event.Spans{}
 	for _, h := range r.clients.All {
 		if h.Member.Ward != noWard && r.clients.Counts(h) {
-			ward, whole := wardOf(h), kept[0].Intersect(h.Holdings.Whole)
+			ward, whole := wardOf(h), open.Intersect(h.Holdings.Whole)
 			has[ward] = has[ward].Union(whole)
-			hasHad[ward] = hasHad[ward].Union(whole).Union(kept[0].Intersect(h.Holdings.Paged))
+			hasHad[ward] = hasHad[ward].Union(whole).Union(open.Intersect(h.Holdings.Paged))
 		}
 	}
 	w.settled = w.settled.Union(inTwo(has))
-	if round.Rebuilding {
-		return kept.Top().Minus(w.settled)
+	if sure = kept.Top().Minus(w.settled); !round.Rebuilding {
+		unsure = open.Minus(sure).Minus(inTwo(hasHad))
 	}
-	return kept.Top().Union(kept[0].Minus(inTwo(hasHad))).Minus(w.settled)
+	return sure, unsure, hasHad
+}
+
+// hasTwoWards reports whether the roster has phones of two wards, whether or not they are in reach.
+func (r *Replicator) hasTwoWards() bool {
+	first := noWard
+	return slices.ContainsFunc(r.history.Roster.Members(), func(m roster.Member) bool {
+		if !clients.Expected(m) || m.Ward == noWard {
+			return false
+		}
+		first = cmp.Or(first, m.Ward)
+		return m.Ward != first && words.WardKey(m.Ward) != words.WardKey(first)
+	})
 }
 
 // SpreadToSecondWard has one delivery on its way at a time.
 func (r *Replicator) SpreadToSecondWard(round Round) {
 	w := &r.oneWard
-	if w.dueAt = r.now() + secondWardEvery; r.now() >= w.lookAt {
+	if w.dueAt = r.now() + secondWardEvery*time.Duration(1+len(r.clients.All)/500); r.now() >= w.lookAt {
 		w.entries = w.entries.Minus(w.older)
 		w.older, w.lookAt = w.entries, r.now()+awaitedFor
 	}
 	w.inheritUntil = cmp.Or(w.inheritUntil, r.now()+awaitedFor)
-	if !inTwoWards(r.clients.Online) {
+	if !inTwoWards(r.clients.Online) && !r.hasTwoWards() {
 		return
 	}
-	wanted := w.entries
+	var sure, unsure event.Spans
+	var hasHad map[string]event.Spans
 	if r.inheriting() {
-		wanted = wanted.Union(r.findInherited(round))
+		sure, unsure, hasHad = r.findInherited(round)
 	}
+	wanted := w.entries.Union(sure).Union(unsure)
 	byWard := r.keptByWard(r.clients.All, wanted)
 	wanted = r.history.Ledger.Held(round.withoutLarge(wanted.Minus(inTwo(byWard))))
 	w.entries = w.entries.Intersect(wanted)
@@ -127,7 +146,7 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 		return
 	}
 	w.keeper, w.sent = nil, nil
-	if len(wanted) == 0 {
+	if wanted = r.copiable(wanted); len(wanted) == 0 {
 		return
 	}
 	for c := range r.Keepers {
@@ -135,7 +154,7 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 		if c == failed || h.Member.Ward == noWard || !r.lanes.Idle(c, delivery.Bulk) {
 			continue
 		}
-		lacked := r.copiable(wanted).Minus(byWard[wardOf(h)]).Minus(c.Released)
+		lacked := wanted.Minus(byWard[wardOf(h)]).Minus(unsure.Intersect(hasHad[wardOf(h)])).Minus(c.Released)
 		if room := min(h.Space.Free-h.Space.Owed, RecopyBytes); len(lacked) > 0 && room > 0 && !round.PhonesFull {
 			w.keeper, w.sentAt = c, r.now()
 			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {
