@@ -12,4 +12,4 @@
 
 **Test.** `TestWhatWasSavedInOneWardReachesAnotherWhenThatAnswers`, which failed before.
 
-**Cost.** In those ten minutes, a pass over the phones' holdings twice a second. A recent entry whose keeper in the other ward is asleep may get a copy that it did not need, a few minutes before a sync would have sent it.
+**Cost.** In those ten minutes, a pass over the phones' holdings twice a second, while reports are coming in. To do it regardless doubled an idle server's work at a site with many gaps, which a test caught. A recent entry whose keeper in the other ward is asleep may get a copy that it did not need, a few minutes before a sync would have sent it.

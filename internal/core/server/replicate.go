@@ -48,11 +48,11 @@ func (s *Server) spreadCopies() {
 	})
 }
 
-// recentPages is those whose last stamp is within two sync periods of now.
+// recentPages is those whose last stamp is within two sync periods of now, and the entries that are in no page yet.
 func (s *Server) recentPages() event.Spans {
-	pages, _ := s.upkeep.accounts.Catalogue()
+	pages, loose := s.upkeep.accounts.Catalogue()
 	now := time.UnixMilli(s.clock.Wall())
-	return pages.Where(func(i int) bool { return now.Sub(time.Unix(pages[i].Time, 0)).Abs() <= 2*s.cfg.SyncPeriod })
+	return pages.Where(func(i int) bool { return now.Sub(time.Unix(pages[i].Time, 0)).Abs() <= 2*s.cfg.SyncPeriod }).Union(loose)
 }
 
 func (s *Server) sendReceipts() {

@@ -152,6 +152,7 @@ func (r *Replicator) AwaitOutside(set event.Spans) {
 func (r *Replicator) Reported(h *clients.Client) {
 	r.involve(h)
 	r.Recount()
+	r.oneWard.atRest = false
 }
 
 // Reset forgets what a session was sent, at the end of its connection or of the term.

@@ -31,6 +31,7 @@ type oneWard struct {
 	// inheritUntil is when the entries from before the server's start are left to the syncs too. It is zero until the first look.
 	inheritUntil time.Duration
 	settled      event.Spans // those of them that two wards have been seen to hold
+	atRest       bool        // no phone in reach needed any of them at the last look, and none has reported since
 
 	keeper *clients.Session // the last that was sent some
 	sent   event.Spans
@@ -70,7 +71,8 @@ func (r *Replicator) SecondWardDue() bool {
 }
 
 func (r *Replicator) inheriting() bool {
-	return r.oneWard.inheritUntil == 0 || r.now() < r.oneWard.inheritUntil
+	w := &r.oneWard
+	return !w.atRest && (w.inheritUntil == 0 || r.now() < w.inheritUntil)
 }
 
 // findInherited gives the entries from before the server's start that are not known to be in two wards. The sure ones have three
@@ -145,17 +147,21 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 	} else if r.now()-w.sentAt < recopyPatience && !failed.Closed && !failed.Stalled {
 		return
 	}
-	w.keeper, w.sent = nil, nil
+	w.keeper, w.sent, w.atRest = nil, nil, !round.Rebuilding
 	if wanted = r.copiable(wanted); len(wanted) == 0 {
 		return
 	}
 	for c := range r.Keepers {
 		h := c.Client
-		if c == failed || h.Member.Ward == noWard || !r.lanes.Idle(c, delivery.Bulk) {
+		if h.Member.Ward == noWard {
 			continue
 		}
 		lacked := wanted.Minus(byWard[wardOf(h)]).Minus(unsure.Intersect(hasHad[wardOf(h)])).Minus(c.Released)
-		if room := min(h.Space.Free-h.Space.Owed, RecopyBytes); len(lacked) > 0 && room > 0 && !round.PhonesFull {
+		room := min(h.Space.Free-h.Space.Owed, RecopyBytes)
+		if len(lacked) == 0 || room <= 0 || round.PhonesFull {
+			continue
+		}
+		if w.atRest = false; c != failed && r.lanes.Idle(c, delivery.Bulk) {
 			w.keeper, w.sentAt = c, r.now()
 			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {
 				return
