@@ -8,7 +8,9 @@ import (
 	"slices"
 	"testing"
 
+	"lifeboat/internal/format/checkpoint"
 	"lifeboat/internal/model/event"
+	"lifeboat/internal/model/pack"
 	"lifeboat/internal/model/trust"
 )
 
@@ -81,5 +83,21 @@ func TestOnlyTheNamedPhoneCanMakeAFileAndOnlyTheSiteCanReadIt(t *testing.T) {
 	file, _ := fileOf(key, phone.Key(), phone)
 	if readAll(file, must(ecdh.X25519().GenerateKey(rand.Reader))) == nil {
 		t.Error("another key read the file")
+	}
+}
+
+// A head is signed as its release encoded it, and a checkpoint had one field fewer up to 0.8.0.
+func TestAFileOfAnEarlierReleaseIsRead(t *testing.T) {
+	key, phone := must(ecdh.X25519().GenerateKey(rand.Reader)), must(trust.NewSecret(rand.Reader))
+	c := checkpoint.Checkpoint{Events: 7}
+	old := []any{c.Site, c.Server, c.Name, c.Time, c.Covers, c.Events, c.Fingerprint, c.Signature}
+	head := []any{phone.Key(), 0, nil, []any{[]any{old, []byte{}, trust.Signature{}}}, trust.Signature{}}
+	var out bytes.Buffer
+	s, preamble := newSealer(&out, site, audience{keys: [][32]byte{[32]byte(key.PublicKey().Bytes())}})
+	head[len(head)-1] = phone.Sign(trust.ForHandover, pack.Encode([]any{preamble, head}))
+	s.put(head)
+	s.put(Record{End: &End{}})
+	if err := readAll(out.Bytes(), key); err != nil {
+		t.Error(err)
 	}
 }

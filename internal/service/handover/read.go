@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/crypto/nacl/secretbox"
 
 	"lifeboat/internal/format/wire"
@@ -38,10 +39,14 @@ func Open(in io.Reader, site trust.Key, unlock func(Lock) (FileKey, error)) (*Re
 	if r.key, err = unlock(lock); err != nil {
 		return nil, err
 	}
-	if r.read(&r.Head) != nil {
+	var head cbor.RawMessage
+	var fields []cbor.RawMessage
+	if r.read(&head) != nil || pack.Decode(head, &r.Head) != nil || pack.Decode(head, &fields) != nil || len(fields) == 0 {
 		return nil, ErrDamaged
 	}
-	if !r.Phone.Signed(trust.ForHandover, r.message(lock.preamble), r.Signature) {
+	// The signature is checked over the bytes as they came, since another release may encode the same head differently.
+	fields[len(fields)-1] = pack.Encode(trust.Signature{})
+	if !r.Phone.Signed(trust.ForHandover, pack.Encode([]any{lock.preamble, fields}), r.Signature) {
 		return nil, ErrUnsigned
 	}
 	return r, nil
