@@ -8,4 +8,6 @@
 
 **Considered, and not built.** The directory lists the fingerprints of old pages, and those could stand in for lost ones. But it has none for the newest pages, or for part of one, and a difference could be the list's fault. So it could confirm some histories, and expose no forgery. A fingerprint for each page in the checkpoint would do both, and changes a published format that is meant to be printed.
 
+**Why no fix is possible in the present format.** A history of up to 16 pages has no directory, and a longer one lists none of its newest. A lost page's fingerprint is then nowhere but inside the checkpoint's one hash. True pages and forged ones both need that unknown value to reach the hash, so nothing can tell them apart. The test's site is such a one.
+
 **Test.** `TestTheRestOfACheckpointIsCheckedAfterAWriteOff`, which is expected to fail.
