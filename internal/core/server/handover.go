@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math"
 
 	"lifeboat/internal/format/checkpoint"
@@ -19,6 +20,9 @@ import (
 
 // ErrNotSealed is returned for a run or a share that no server of the site vouches for.
 var ErrNotSealed = errors.New("it is not under a valid seal")
+
+// ErrUnproved is ErrNotSealed for a share that is kept all the same, since what it decodes to may have a valid seal.
+var ErrUnproved = fmt.Errorf("%w, unless decoding shows otherwise", ErrNotSealed)
 
 // ErrExcluded is returned for one that a server's revocation excludes. Its events go to review.
 var ErrExcluded = errors.New("a server's revocation excludes it")
@@ -115,13 +119,15 @@ func (s *Server) ReceiveShare(phone event.PhoneID, sh share.Share) (event.Spans,
 	}
 	if s.history.Void.Overlaps(sh.Block.Span) || !sh.Proved(phone, s.roster) {
 		// A revoked server may have made the share of a run that is validly sealed. Only decoding can tell.
+		outcome := ErrNotSealed
 		if !s.history.Void.Overlaps(sh.Block.Span) {
 			s.rebuild.fetcher.Pile.DoubtFromFile(phone, sh)
+			outcome = ErrUnproved
 		}
 		if s.rebuild.salvager.ReceiveShare(phone, sh) {
 			return nil, ErrExcluded
 		}
-		return nil, ErrNotSealed
+		return nil, outcome
 	}
 	s.history.Extend(event.Spans{sh.Block.Span})
 	s.rebuild.fetcher.NoteShares(share.Sum([]share.Item{{Block: sh.Block, Count: sh.Count()}}))

@@ -17,7 +17,7 @@ func (s *site) receiveSpoiled(p *phone.Phone, spoil func(share.Share)) {
 	for _, it := range p.Shares().Items() {
 		sh := must(p.Shares().Read(it))
 		spoil(sh)
-		if _, err := s.server.ReceiveShare(roster.IDOf(p.Key()), sh); !errors.Is(err, server.ErrNotSealed) {
+		if _, err := s.server.ReceiveShare(roster.IDOf(p.Key()), sh); !errors.Is(err, server.ErrUnproved) {
 			s.t.Errorf("a share that fails its proof gives: %v", err)
 		}
 	}

@@ -210,10 +210,12 @@ func (r *receiver) takeRecord(ctx context.Context, record handover.Record) error
 
 // note takes the server's word on a run or a share, and reports whether it was of use.
 func (r *receiver) note(mayFill event.Spans, err error) bool {
-	if errors.Is(err, server.ErrNotSealed) {
+	switch {
+	case errors.Is(err, server.ErrUnproved):
+		r.result.Unproved++
+	case errors.Is(err, server.ErrNotSealed):
 		r.result.Unsealed++
-	}
-	if errors.Is(err, server.ErrExcluded) {
+	case errors.Is(err, server.ErrExcluded):
 		r.result.Excluded++
 	}
 	r.mayFill = r.mayFill.Union(mayFill)

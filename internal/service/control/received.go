@@ -17,6 +17,7 @@ type Received struct {
 	Shares     int                   `json:"shares"`    // that the server had a use for
 	Writes     server.ReceivedWrites `json:"writes"`
 	Unsealed   int                   `json:"unsealed"`   // runs and shares that were left out
+	Unproved   int                   `json:"unproved"`   // shares that are kept, though only decoding can show that they are sound
 	Excluded   int                   `json:"excluded"`   // those that a server's revocation sends to review
 	Unreadable int                   `json:"unreadable"` // what the phone could not read from its own disk
 	State      server.State          `json:"state"`      // the site's, afterwards
@@ -30,6 +31,7 @@ func (r *Received) add(next Received) {
 	next.Recovered += r.Recovered
 	next.Shares += r.Shares
 	next.Unsealed += r.Unsealed
+	next.Unproved += r.Unproved
 	next.Excluded += r.Excluded
 	next.Unreadable += r.Unreadable
 	next.Writes.New += r.Writes.New
@@ -53,7 +55,7 @@ func (r *Received) conclude(site server.Status) {
 	w := r.Writes
 	r.say(r.Phone == "", "This is a file of pieces, from a mission's close.")
 	r.say(r.Phone != "", "This is the file of phone %s, saved at %s UTC.", r.Phone, r.Saved.Format("2006-01-02 15:04"))
-	r.say(r.Recovered+r.Shares+w.New+w.ForReview+r.Excluded == 0, "It has nothing that this server lacks.")
+	r.say(r.Recovered+r.Shares+w.New+w.ForReview+r.Excluded+r.Unproved == 0, "It has nothing that this server lacks.")
 	r.say(r.Recovered > 0, "Missing records that it brought back: %d.", r.Recovered)
 	r.say(r.Shares > 0, "Shares of older records that it added: %d.", r.Shares)
 	r.say(w.New > 0, "Its own records that are new here: %d. They count once when the phone returns.", w.New)
@@ -61,6 +63,7 @@ func (r *Received) conclude(site server.Status) {
 	r.say(!r.Revoked && w.ForReview > 0, "Records that are held for review: %d.", w.ForReview)
 	r.say(w.Refused > 0, "Its own records that are malformed, and were left out: %d.", w.Refused)
 	r.say(r.Unsealed > 0, "Parts that were left out, since their seal is wrong: %d. The phone must connect for those.", r.Unsealed)
+	r.say(r.Unproved > 0, "Shares whose signatures do not check here: %d. They are kept, and used if the records that they give have a valid seal.", r.Unproved)
 	r.say(r.Excluded > 0, "Parts that a revoked server sealed, whose records are held for review once they can be read: %d.", r.Excluded)
 	r.say(r.Unreadable > 0, "Parts that the phone could not read from its own disk: %d.", r.Unreadable)
 	r.say(r.Missing > 0, "Records that are still missing: %d.", r.Missing)
