@@ -114,7 +114,7 @@ func (a *App) missedSaved(engine phone.Status) phrase.Phrase {
 	var last, departure event.Position
 	a.host.Do(func(p *phone.Phone, _ clock.Now) { departure = p.Roster().LastDeparture() })
 	a.view(func(v *live.View) { last = v.Unposted() })
-	if a.files().Reaches(last) && a.files().HasPassed(departure) {
+	if a.files().Reaches(last) && a.files().HasPassed(departure) && len(a.lateSaved()) == 0 {
 		return ""
 	}
 	return a.lacksLastSaved(engine)

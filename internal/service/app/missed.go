@@ -29,8 +29,9 @@ func (a *App) fetchMissed() {
 	if !a.lackedSaved && a.named.overdue.Seq == 0 && len(a.wardNews.care)+len(a.sought.positions) == 0 {
 		return
 	}
+	late := a.lateSaved()
 	a.host.Do(func(p *phone.Phone, now clock.Now) {
-		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted()).Union(files.Unreached(a.named.overdue))
+		unreached := files.Unreached(p.Mesh().ViewAt(now).Unposted()).Union(files.Unreached(a.named.overdue)).Union(late)
 		p.Mesh().WantMissed(now, unreached.Union(a.wardNews.care.Minus(files.Whole())).Union(a.sought.positions))
 	})
 }

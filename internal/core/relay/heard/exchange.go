@@ -90,7 +90,8 @@ func (t *Table) News(x *Exchange, to Peer, offer Offer) (messages []*wire.Table)
 	for some := range slices.Chunk(t.entriesFor(x, to, offer), wire.MaxEntries) {
 		messages = append(messages, &wire.Table{Clock: offer.Clock, Relays: offer.Relays, Entries: some})
 	}
-	progressed := offer.Relays && x.peerRelays && addsProgress(t.progress, x.progress)
+	progress := t.progressFor(x, offer)
+	progressed := addsProgress(progress, x.progress)
 	if len(messages) == 0 && (lapsed || progressed || offer.Relays != x.selfRelays) {
 		messages = append(messages, &wire.Table{Clock: offer.Clock, Relays: offer.Relays})
 	}
@@ -99,9 +100,21 @@ func (t *Table) News(x *Exchange, to Peer, offer Offer) (messages []*wire.Table)
 		x.gaps, x.sent, x.selfRelays = t.gapsFor(to), true, offer.Relays
 	}
 	if progressed {
-		messages[0].Progress, x.progress = new(t.progress), mergeProgress(x.progress, t.progress)
+		messages[0].Progress, x.progress = &progress, mergeProgress(x.progress, progress)
 	}
 	return messages
+}
+
+// progressFor is what a peer is told of how far servers have got. A relay is told all. A hub's member learns the rest with its
+// posts, and is told only where earlier terms end, since records can come back there after its list was made.
+func (t *Table) progressFor(x *Exchange, offer Offer) wire.Progress {
+	switch settled := t.progress.Settled; {
+	case offer.Relays && x.peerRelays:
+		return t.progress
+	case offer.Relays && offer.Self != 0 && len(settled) > 1:
+		return wire.Progress{Settled: settled[:len(settled)-1]}
+	}
+	return wire.Progress{}
 }
 
 // entriesFor gives those that a peer lacks, and notes that it has them.
