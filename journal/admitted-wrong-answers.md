@@ -15,7 +15,7 @@ Each row was tried again, by a test unless it says otherwise. A row that was ope
 | L20 | A referral can put two people on one chart. | Namesakes were fixed: `TestStaffAreAskedWhoseChartItIsAndTheirAnswerHoldsForLaterFiles`. No fix is possible for a sender's wrong merge of two people with like names, since its file is the same as that of a true one. `TestTwoPatientsWhomTheSenderHadMergedEachGetTheirOwnChart` has its undoing. |
 | L21 | An app that missed saved records raises no hazard for unreceived blood. | Was fixed, since its hub now gives it those records: `TestAnAppThatMissedSavedRecordsRaisesUnreceivedBloodOnceItsHubHasGivenThem`. Until then its chart says that it lacks records. |
 | L23 | The missing list cannot say whose records are gone. | **Not tried again**, since it takes a raid's drill. Where no index survives, nothing can say. By reading, a chart that may lack records is `partial` and not 404. A resent API write can still be listed as missing, as the API's manual says. |
-| L24 | A lost record that awaited review stops marking its chart at a write-off. | Narrowed, since such a record now outlives its server: `TestHeldAndRejectedEventsOutliveEveryPhoneThatFirstKeptThem`. **Open** if it was lost before its wrapper was safe. The write-off is then the only way to end the mark, and `TestAReplacementKnowsWhichChartsAwaitedReview` demands that it does. A dated caution would need a new record on the roster, which was not built. |
+| L24 | A lost record that awaited review stops marking its chart at a write-off. | Narrowed, since such a record now outlives its server: `TestHeldAndRejectedEventsOutliveEveryPhoneThatFirstKeptThem`. If it was lost before its wrapper was safe, the chart now keeps [a dated caution](bugs/L24-a-lost-held-record-leaves-no-mark.md). |
 | L26 | Order can be wrong with one leader. | Mostly fixed: `TestAMistypedIDMovesNoWriteThatWasMadeAfterIt`, `TestAKitFromAFastClockDoesNotPutTheSitesTimeAhead` and `TestTermsFollowTheClockThoughTheKitHasNoDate`. A replacement that has heard nothing of the last term has only its clock, so no fix is possible. Package `order` states what is left. |
 | L27 | Apps list one phone's writes out of order. | Was fixed: [S40](bugs/S40-a-phones-writes-out-of-order.md). The one export whose order changed was not tried again. |
 | L28 | Imports can mislead in silence. | A status that is not plain was already a question: `TestAStatusInASentenceIsReadAsItIsMeant`. Free text has more words for a death now (`TestARemarkWithARarerWordForADeathIsAskedAbout`), but no list of words can be whole. A former site's file was fixed by [N481](bugs/N481-former-sites-file-as-new.md). What 0.5.0 dropped from a list is not stored, so only importing it again can show that. |

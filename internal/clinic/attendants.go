@@ -129,7 +129,7 @@ func (a *Attendants) attendedBy(s silence.Silence) bool {
 func (sum Summary) Narrowed(d record.Doubt) record.Doubt {
 	d.Silences = slices.DeleteFunc(slices.Clone(d.Silences), func(s silence.Silence) bool {
 		if s.Held != (event.Entity{}) {
-			return !AwaitsReview(sum.Chains, s)
+			return !HeldOrLost(sum.Chains, s)
 		}
 		return !sum.Concerns(s)
 	})

@@ -54,6 +54,26 @@ func numbersOf(chart event.Entity) (numbers []event.Entity) {
 
 // AwaitsReview reports whether some silences say that the server holds records for review that bear on one of some chains.
 func AwaitsReview(chains []event.Entity, silences ...silence.Silence) bool {
+	return HeldOrLost(chains, slices.DeleteFunc(slices.Clone(silences), silence.Silence.Lost)...)
+}
+
+// LostInReview is the last time at which records that bear on one of some chains awaited review, if those have since been lost.
+// It is zero if none have. Where their charts are not known, it takes them to be of any chart whose timeline had begun.
+func LostInReview(chains []event.Entity, timeline []*record.Record, silences []silence.Silence) (last int64) {
+	for _, s := range silences {
+		if !s.Lost() || !HeldOrLost(chains, s) {
+			continue
+		}
+		before := func(r *record.Record) bool { return r.NoLaterThanStamp(r.Written()) <= s.Heard }
+		if s.Held != silence.AnyChart || slices.ContainsFunc(timeline, before) {
+			last = max(last, s.Heard)
+		}
+	}
+	return last
+}
+
+// HeldOrLost reports whether some silences name records that bear on one of some chains, and await review or were lost from it.
+func HeldOrLost(chains []event.Entity, silences ...silence.Silence) bool {
 	var held HeldCharts
 	for _, s := range silences {
 		if s.Held == silence.AnyChart {

@@ -24,6 +24,8 @@ type Doubt struct {
 	EarlierStay bool
 	// Held says that some of the chart's records await review.
 	Held bool
+	// LostInReview is when records of the chart awaited review that have since been lost, or zero.
+	LostInReview int64
 	// UncheckedUntil is as the function of that name gives it for the chart's alerts.
 	UncheckedUntil int64
 	// CutReferral is as HasCutReferral gives it for the chart's alerts.
@@ -45,11 +47,20 @@ func (d Doubt) DueOnlyByLead(at int64) bool {
 func (s Site) Lacks(timeline []*Record, d Doubt) phrase.Phrase {
 	missing := slices.DeleteFunc(slices.Clone(timeline), func(r *Record) bool { return !r.Missing || r.Struck })
 	unchecked := phrase.When(d.UncheckedUntil != 0, phrase.Say("lacks.unchecked", "time", s.Clock(d.UncheckedUntil)))
-	caveat := phrase.Join(" ", phrase.When(d.CutReferral, phrase.Say("lacks.cutReferral")), unchecked, phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
+	caveat := phrase.Join(" ", phrase.When(d.CutReferral, phrase.Say("lacks.cutReferral")), unchecked, s.SayLostInReview(d.LostInReview),
+		phrase.When(d.Held, phrase.Say("lacks.held")), s.caveat(d))
 	if len(missing) == 0 {
 		return cmp.Or(caveat, phrase.When(!d.CautionsOnly, phrase.Say("lacks.nothing")))
 	}
 	return phrase.Join(" ", allergyVerdict(missing, d), s.listMissing(missing), caveat)
+}
+
+// SayLostInReview gives the caution for a Doubt's LostInReview, or nothing if that is zero.
+func (s Site) SayLostInReview(at int64) phrase.Phrase {
+	if at == 0 {
+		return ""
+	}
+	return phrase.Say("lacks.heldLost", "time", s.Clock(at))
 }
 
 // BearsOnAllergies reports whether a record of some kind could add an allergy to a chart, or restore one.
@@ -61,7 +72,7 @@ func BearsOnAllergies(kind string) bool {
 func allergyVerdict(missing History, d Doubt) phrase.Phrase {
 	doubtful := slices.ContainsFunc(missing, func(r *Record) bool { return BearsOnAllergies(r.Kind) })
 	switch {
-	case doubtful || d.CutReferral || d.Held || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
+	case doubtful || d.CutReferral || d.Held || d.LostInReview != 0 || d.Gaps || d.UncheckedUntil != 0 || d.Since == 0 && d.Rebuilding:
 		return phrase.Say("lacks.allergiesIncomplete")
 	case d.CautionsOnly:
 		return ""

@@ -61,6 +61,7 @@ type decisions struct {
 	tokens     map[event.Hash]Token
 	reviewed   map[event.ID]bool // true once accepted
 	heldCharts map[event.ID][]byte
+	lostCharts map[event.ID][]byte // taken from heldCharts by a write-off
 	rejected   map[event.ID]bool
 	flagged    map[event.ID]bool
 	doubted    event.Spans
@@ -75,6 +76,7 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.tokens = map[event.Hash]Token{}
 		d.reviewed = map[event.ID]bool{}
 		d.heldCharts = map[event.ID][]byte{}
+		d.lostCharts = map[event.ID][]byte{}
 		d.rejected = map[event.ID]bool{}
 		d.flagged = map[event.ID]bool{}
 		d.cancelled = map[SlipID]bool{}
@@ -111,7 +113,12 @@ func (d *decisions) apply(at event.Position, c Change) {
 		d.doubted = d.doubted.Union(c.Doubted)
 	}
 	if off := c.WriteOff; off != nil && off.Line != 0 && !off.Undo {
-		maps.DeleteFunc(d.heldCharts, func(id event.ID, _ []byte) bool { return id.Phone == off.Line })
+		for id, charts := range d.heldCharts {
+			if id.Phone == off.Line {
+				d.lostCharts[id] = charts
+				delete(d.heldCharts, id)
+			}
+		}
 	}
 	if c.Review != nil {
 		for _, id := range c.Review.Events {
@@ -154,6 +161,9 @@ func (r *Roster) Reviewed() map[event.ID]bool { return r.reviewed }
 // HeldCharts is those of the change that listed an event for review, until its phone is next written off.
 // Releases up to 0.7.0 gave none.
 func (r *Roster) HeldCharts(id event.ID) []byte { return r.heldCharts[id] }
+
+// LostCharts is what HeldCharts gave for an event until a write-off ended that.
+func (r *Roster) LostCharts(id event.ID) []byte { return r.lostCharts[id] }
 
 // EverReviewed is the events that have been listed for review, or rejected, in no order.
 func (r *Roster) EverReviewed() []event.ID {

@@ -22,6 +22,15 @@ type Silence struct {
 	Held event.Entity
 }
 
+// OfLostRecords stands for records of a chart that awaited review at some time. The server lacks them, and their phone has since
+// been written off, so nobody can decide on them.
+func OfLostRecords(chart event.Entity, held int64) Silence {
+	return Silence{Held: chart, Heard: held, Knew: held, Until: held}
+}
+
+// Lost reports whether OfLostRecords made it.
+func (s Silence) Lost() bool { return s.Held != (event.Entity{}) && s.Heard != 0 }
+
 // AnyChart is held if the charts that await review are too many to name, or are not known.
 var AnyChart = event.Entity{Key: "*"}
 

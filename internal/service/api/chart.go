@@ -347,6 +347,7 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	c.Partial = c.Partial || mayLack
 	doubt := record.Doubt{Rebuilding: st.State == server.Rebuilding, Gaps: mayLack, Unheard: len(st.Unheard), Silences: st.Silences}
 	doubt.Held = clinic.AwaitsReview(slices.Collect(maps.Keys(read)), st.Silences...)
+	doubt.LostInReview = clinic.LostInReview(slices.Collect(maps.Keys(read)), c.timeline, st.Silences)
 	if doubt.Unheard == 0 && (st.Stale || st.State == server.CaughtUp) {
 		doubt.Unheard = -1
 	}
@@ -360,13 +361,13 @@ func (a *api) judge(ctx context.Context, c *chart, site clinic.Site, read readin
 	}
 	if c.Patient != nil {
 		c.Patient.Doubt(doubt)
-		if c.Patient.AwaitsPhone() && !doubt.Held || len(c.Patient.MayHoldMore(c.timeline, doubt.Silences)) > 0 {
+		if c.Patient.AwaitsPhone() && !doubt.Held && doubt.LostInReview == 0 || len(c.Patient.MayHoldMore(c.timeline, doubt.Silences)) > 0 {
 			doubt.Unheard = cmp.Or(doubt.Unheard, -1)
 		}
 	}
 	doubt.UncheckedUntil = record.UncheckedUntil(c.alerts())
 	doubt.CutReferral = record.HasCutReferral(c.alerts())
-	c.Partial = c.Partial || doubt.UncheckedUntil != 0 || doubt.CutReferral
+	c.Partial = c.Partial || doubt.UncheckedUntil != 0 || doubt.LostInReview != 0 || doubt.CutReferral
 	c.Lacks = site.Lacks(c.timeline, doubt)
 	if err := a.judgeBags(ctx, c, read); err != nil {
 		return err

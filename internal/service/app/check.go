@@ -130,7 +130,7 @@ func (c *check) doubtsOfPatient(who clinic.Summary) (doubts []phrase.Phrase) {
 	case slices.ContainsFunc(who.Chains, c.mayOwnGap):
 		return []phrase.Phrase{phrase.Say("lacks.gaps")}
 	}
-	return c.doubtsOfBlindSpell(who.Alerts)
+	return append(c.doubtsOfBlindSpell(who.Alerts), c.doubtsOfLostInReview(who.Chains)...)
 }
 
 // mayOwnGap reports whether a server has said that a record which is missing, and is not written off, could be a chart's.
@@ -149,6 +149,12 @@ func (c *check) doubtsOfBlindSpell(alerts []record.Alert) []phrase.Phrase {
 		return []phrase.Phrase{phrase.Say("lacks.unchecked", "time", record.Site(c.site()).Clock(until))}
 	}
 	return nil
+}
+
+// doubtsOfLostInReview repeats a chart's caution that records which awaited review are lost, if they are known to be its own.
+func (c *check) doubtsOfLostInReview(chains []event.Entity) []phrase.Phrase {
+	at := clinic.LostInReview(chains, nil, c.assurance(c.host.Status()).Silences)
+	return phrase.Said(record.Site(c.site()).SayLostInReview(at))
 }
 
 func isOpenCutReferral(a record.Alert) bool {
@@ -179,7 +185,7 @@ func (c *check) doubtsOfUnit(key string) []phrase.Phrase {
 	if !used && (clinic.AwaitsReview(chains, c.silences(c.host.Status())...) || slices.ContainsFunc(chains, c.mayOwnGap)) {
 		return []phrase.Phrase{partOfUnit}
 	}
-	return c.doubtsOfBlindSpell(u.Alerts)
+	return append(c.doubtsOfBlindSpell(u.Alerts), c.doubtsOfLostInReview(chains)...)
 }
 
 // lacksUnit reports whether the server may have records of a donation that the phone has not. Unless the bag has been

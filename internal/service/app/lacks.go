@@ -138,6 +138,7 @@ func (a *App) lacks(entities []event.Entity, timeline []*record.Record, doubt re
 	engine := a.host.Status()
 	doubt.Offline, doubt.AsOf, doubt.Live = !serving(engine), a.asOf(engine), a.liveCaveat(entities, engine)
 	doubt.Held = clinic.AwaitsReview(entities, a.assurance(engine).Silences...)
+	doubt.LostInReview = clinic.LostInReview(entities, timeline, a.assurance(engine).Silences)
 	var brief, unchecked, past bool
 	leftOut := 0
 	for _, entity := range entities {

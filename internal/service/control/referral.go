@@ -152,7 +152,8 @@ func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, 
 			return nil, phrase.Error("referral.tooLarge")
 		}
 		if record.TypeOf(entity) == record.PatientType {
-			j.weigh(entity.Key, chart, inReview.MayHave(entity))
+			lost := clinic.LostInReview([]event.Entity{entity}, nil, chart.Standing.Silences) != 0
+			j.weigh(entity.Key, chart, lost || inReview.MayHave(entity))
 		}
 		if err = errors.Join(err, j.kin.Err); err == nil {
 			read[entity] = chart.Entries
@@ -163,10 +164,10 @@ func judgeSite(ctx context.Context, backend cases.Backend, memory *bound.Claim, 
 }
 
 // weigh notes what a patient's chart may lack.
-func (j *judgedSite) weigh(key string, chart server.Chart, awaitsReview bool) {
+func (j *judgedSite) weigh(key string, chart server.Chart, lacksHeld bool) {
 	const copies = 3 // of a safe record, so fewer unheard phones cannot hide one
 	st := chart.Standing
-	doubted := st.Stale || chart.MayLack || awaitsReview
+	doubted := st.Stale || chart.MayLack || lacksHeld
 	j.incomplete = j.incomplete || doubted || st.State != server.Whole
 	j.known[key] = !doubted && (st.State == server.Whole || !st.Unsettled() && len(st.Unheard) < copies)
 }

@@ -66,6 +66,8 @@ type marks struct {
 	latest map[event.Entity]int64
 	last   int64 // the latest of all
 	added  int   // how many of the tally's outside events they cover
+	// lost is the same for the events that the server lacks, and whose phones have been written off since they were listed.
+	lost *marks
 }
 
 func (m *marks) add(seen sighting) {
@@ -79,9 +81,12 @@ func (m *marks) add(seen sighting) {
 func (q *Queue) marks(now int64, keys KeyRing) *marks {
 	t := q.tally()
 	if t.marks == nil {
-		t.marks = &marks{latest: map[event.Entity]int64{}}
+		t.marks = &marks{latest: map[event.Entity]int64{}, lost: &marks{latest: map[event.Entity]int64{}}}
 		q.mark(t.marks, slices.Collect(maps.Keys(q.turnedAway)), now)
-		q.markLacked(t.marks, t.lacked, keys)
+		r := q.history.Roster
+		q.markLacked(t.marks, t.lacked, r.HeldCharts, keys)
+		givenUp := slices.DeleteFunc(slices.Clone(t.lacked), func(id event.ID) bool { return r.HeldCharts(id) != nil })
+		q.markLacked(t.marks.lost, givenUp, r.LostCharts, keys)
 	}
 	q.mark(t.marks, t.outside[t.marks.added:], now)
 	t.marks.added = len(t.outside)
@@ -98,11 +103,11 @@ func (q *Queue) mark(m *marks, ids []event.ID, now int64) {
 
 // markLacked goes by the roster. An acceptance can outlive a server whose stamp does not, so an accepted event counts until
 // it has a stamp.
-func (q *Queue) markLacked(m *marks, ids []event.ID, keys KeyRing) {
+func (q *Queue) markLacked(m *marks, ids []event.ID, chartsOf func(event.ID) []byte, keys KeyRing) {
 	members := q.history.Roster
 	opened := map[string]bool{"": true}
 	for _, id := range ids {
-		box := members.HeldCharts(id)
+		box := chartsOf(id)
 		if opened[string(box)] || members.Rejected(id) || members.Accepted(id) && len(q.history.Ledger.Stamps(id)) > 0 {
 			continue
 		}
@@ -126,15 +131,23 @@ func (q *Queue) Charts(now int64, keys KeyRing) map[event.Entity]int64 {
 	return q.marks(now, keys).latest
 }
 
-// Silences names the Charts, unless they are too many.
-func (q *Queue) Silences(now int64, keys KeyRing) (all []silence.Silence) {
+// Silences names the Charts, and then those whose held records are lost.
+func (q *Queue) Silences(now int64, keys KeyRing) []silence.Silence {
 	marks := q.marks(now, keys)
-	latest := marks.latest
+	waiting := func(chart event.Entity, at int64) silence.Silence {
+		return silence.Silence{Held: chart, Knew: at, Until: at}
+	}
+	return append(marks.silences(waiting), marks.lost.silences(silence.OfLostRecords)...)
+}
+
+// silences gives one for each chart in order, unless they are too many.
+func (m *marks) silences(of func(chart event.Entity, at int64) silence.Silence) (all []silence.Silence) {
+	latest := m.latest
 	if len(latest) > mostCharts {
-		latest = map[event.Entity]int64{silence.AnyChart: marks.last}
+		latest = map[event.Entity]int64{silence.AnyChart: m.last}
 	}
 	for chart, at := range latest {
-		all = append(all, silence.Silence{Held: chart, Knew: at, Until: at})
+		all = append(all, of(chart, at))
 	}
 	slices.SortFunc(all, func(a, b silence.Silence) int {
 		return cmp.Or(cmp.Compare(a.Held.Type, b.Held.Type), cmp.Compare(a.Held.Key, b.Held.Key))

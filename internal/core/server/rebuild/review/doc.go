@@ -65,8 +65,8 @@
 //     some are accepted, with as much again for pictures, and none while the phones are full. The rest stay on the server, on
 //     its spares, mirrors and USB copy, and where they came from, and `if_server_died` counts them. Imported ones are always wrapped.
 //   - The roster also names up to 2,048 events that await review. A replacement that lacks their wrappers lists them under
-//     `except` until a phone brings them. It also marks their charts until their author is next written off, unless only 0.7.0
-//     ever had their bodies.
+//     `except` until a phone brings them. It also marks their charts, unless only 0.7.0 ever had their bodies. Once their
+//     author is written off, each mark becomes a dated caution. If over 64 charts have one, so does every chart from before then.
 //   - A change of kit cannot tell a server that it never heard of from a thief's. That server's revocations are held until an
 //     operator makes them again, and `except` says so.
 //   - A snapshot that a server took before it knew of the revocation goes on lending its records to charts. What only a later

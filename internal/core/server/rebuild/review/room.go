@@ -59,7 +59,7 @@ func (q *Queue) HeldOf(phone event.PhoneID) stretch.Ranges {
 	return stretch.RangesOf(ids...)
 }
 
-// givenUp reports whether an event's phone has been written off since the roster listed it. Its charts are then marked no longer.
+// givenUp reports whether an event's phone has been written off since the roster listed it. It then counts as lost.
 func (q *Queue) givenUp(id event.ID) bool {
 	r := q.history.Roster
 	_, listed := r.Reviewed()[id]
