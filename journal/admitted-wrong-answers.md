@@ -40,3 +40,12 @@ The charts' stories set no maximums, so they do not judge the hazard `overdose`.
 
 In both failed stories of doses, an order was struck and typed again just as its server was destroyed, and only the correction survived. Seed 940000004 then showed [N4207](bugs/N4207-chart-with-no-order-is-called-complete.md).
 Seed 940000626 was [the judge's fault](bugs/N4570-the-judge-of-doses-wanted-an-unsaved-order.md): it wanted that order to be due, though it was never safe. Both fail on `9dc95739` too.
+
+A later run, after the fixes of N4210 and N4570:
+
+| Judge | Code | Fresh stories | Failed | CPU for each |
+| --- | --- | --- | --- | --- |
+| Charts | From 1,100,000,000 | 5,000 | 1: [N4571](bugs/N4571-a-colleagues-old-discharge-ends-a-new-arrival.md) | 0.1 s |
+| Charts | With that fix, from 1,120,000,000 | 12,000 | 0 | 0.1 s |
+| Referrals | Before it, from 1,060,000,000, and with it, from 1,070,000,000 | 2,000 and 1,000 seeds | 0 | 0.3 s |
+| Doses | Before N4207's fix, from 1,050,000,000, and with it, from 1,080,000,000 | 800 and 500 | 0 | 1 s |
