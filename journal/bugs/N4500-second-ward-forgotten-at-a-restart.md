@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [N4355](N4355-a-return-saves-in-one-ward.md) kept its list in memory. A phone that has been away for under a sync period does not sync as it connects.
 
-**Fix.** For ten minutes after a start, the server works that list out from the phones' reports. An entry whose three keepers are in one ward is copied at once. One with fewer known keepers, or a recent one with none, is copied once the rebuild is over, to a ward that has never had it.
+**Fix.** For ten minutes after a start, the server works that list out from the phones' reports. A [recent](N4650-a-restart-fills-a-small-ward.md) entry whose three keepers are in one ward is copied at once. One with fewer known keepers is copied once the rebuild is over, to a ward that has never had it.
 
 **Not chosen.** To count wards in the census for ever. At a full site a sync releases the fourth copy, and the census would send it again.
 

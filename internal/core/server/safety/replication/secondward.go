@@ -18,6 +18,10 @@ import (
 // first. The other wards drop the copies that they carry once it is safe. So it gets a fourth keeper, as soon as one of them can
 // take it. A server that has just started does not know which entries those are, and works that out from the phones' reports.
 
+// Copies of entries from before the server's start leave one part in inheritedReserve of a phone's room for new writes.
+// A sync may have released those very entries to make that room.
+const inheritedReserve = 4
+
 // secondWardEvery is how often such a keeper is looked for, for each five hundred phones.
 const secondWardEvery = 500 * time.Millisecond
 
@@ -75,12 +79,15 @@ func (r *Replicator) inheriting() bool {
 	return !w.atRest && (w.inheritUntil == 0 || r.now() < w.inheritUntil)
 }
 
-// findInherited gives the entries from before the server's start that are not known to be in two wards. The sure ones have three
+// findInherited gives the recent entries from before the server's start that are not known to be in two wards. The sure ones have three
 // keepers. Any other may have a keeper that has yet to report, so it waits for the rebuild, and goes only to a ward that has never
 // had it. That ward's next sync would bring it in any case.
 func (r *Replicator) findInherited(round Round) (sure, unsure event.Spans, hasHad map[string]event.Spans) {
 	w := &r.oneWard
 	open := r.history.Extent.Minus(r.stampedHere).Minus(r.unsafe).Minus(w.settled).Minus(round.Thick)
+	if len(open) > 0 {
+		open = open.Intersect(round.Recent()) // the rest is where syncs have put it
+	}
 	if len(open) == 0 {
 		return nil, nil, nil
 	}
@@ -91,9 +98,6 @@ func (r *Replicator) findInherited(round Round) (sure, unsure event.Spans, hasHa
 		}
 	}
 	kept := shareplan.LayersOf(copies, event.SafeCopies)
-	if open = open.Intersect(kept[0].Union(round.Recent())); len(open) == 0 { // the rest may be in shares, which is how it should stay
-		return nil, nil, nil
-	}
 	has, hasHad := map[string]event.Spans{}, map[string]event.Spans{}
 	for _, h := range r.clients.All {
 		if h.Member.Ward != noWard && r.clients.Counts(h) {
@@ -157,13 +161,18 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 			continue
 		}
 		lacked := wanted.Minus(byWard[wardOf(h)]).Minus(unsure.Intersect(hasHad[wardOf(h)])).Minus(c.Released)
-		room := min(h.Space.Free-h.Space.Owed, RecopyBytes)
+		room := h.Space.Free - h.Space.Owed
+		if fresh := lacked.Intersect(w.entries); len(fresh) > 0 {
+			lacked = fresh
+		} else {
+			room -= h.Space.Room / inheritedReserve
+		}
 		if len(lacked) == 0 || room <= 0 || round.PhonesFull {
 			continue
 		}
 		if w.atRest = false; c != failed && r.lanes.Idle(c, delivery.Bulk) {
 			w.keeper, w.sentAt = c, r.now()
-			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {
+			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, min(room, RecopyBytes), false); len(w.sent) > 0 {
 				return
 			}
 		}

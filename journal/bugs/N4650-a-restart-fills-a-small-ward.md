@@ -1,0 +1,13 @@
+# N4650. After a restart, a second ward's small phone was filled with old pages
+
+**Found by** an independent tester (a model), who was trying the fix of N4500. It was in no release.
+
+**It showed** where a ward's only phone was too small for the history. A restart took it from 58% full to 91%. The next 200 writes were saved in the other ward alone, and were lost with it and the server.
+
+**Cause.** A new server gave a fourth keeper to every entry whose three were in one ward, however old, and used all of a phone's room. That undid what syncs had released on purpose.
+
+**Fix.** It does so only for the last two sync periods' entries, which is about what a running server remembers. Those copies leave a quarter of the phone's room free, and new writes go first.
+
+**Test.** `TestARestartLeavesASmallWardRoomForNewWrites` failed before.
+
+**Cost.** After a restart, a ward whose phones are all over three quarters full gets such entries only as its syncs see fit.
