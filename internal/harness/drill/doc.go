@@ -84,13 +84,14 @@
 //   - `FAIL`: A write was lost against a promise, doubled, reordered or altered, or a claim was false. The exit status is 1.
 //   - `PASS, BUT`: None was, but something was lost for good or a promised time was missed, and each is named. The exit status
 //     is 0, or 1 with `--strict`. Times depend on the machine, and are promised only for Ridgeback's load and channel.
-//   - `PASS`: None of those.
+//   - `PASS`: None of those. It says that every promise held only if `care_ready_s` and `board_s` came after each server's start.
 //
 // `missed[]` has the `promise`, the `measure`, what it `took` and the `limit`, for each of these:
 //
+//   - Promise 5: `board_s` never came, though it was watched for over 3 s after `settled_s`.
 //   - Promise 12: `seen_p99_ms` is over 2 s.
 //   - Promise 13: `routine_seen_p99_ms` or `rebuild_seen_p99_ms` is over 3 s. Or `routine_protected_p99_ms`, `copied_p99_ms` or
-//     `protected_p99_ms` is over 2 s.
+//     `protected_p99_ms` is over 2 s. Or `care_ready_s` never came, and `care_wrong_s` is over 3 s.
 //   - Promise 14: `spread_s` is over two sync periods, or had not come by then. Or a write was lost for good over two periods
 //     after it was called copied or safe, though all of one ward's phones survived, or a third of the site's, hubs aside.
 //   - Promise 15: The same, for a picture.
@@ -163,6 +164,7 @@
 //     Package bedside says when a phone is right.
 //   - `care_back_s`: The first time from which they were right for 10 s, if a screen may be 8 s behind and not 3. An app that
 //     only syncs every 4 s can meet this, and not the other.
+//   - `care_wrong_s`: The last time at which over 1% of the open phones were wrong.
 //   - `board_s`: Until the API's `board`, `blood?in_stock` and `report` have each been right for all that the awake phones held.
 //     In `gaps` the reads are `?partial`.
 //   - `rebuild_seen_p99_ms`, `rebuild_seen_samples`: As `seen_p99_ms`, but no stamp ends a wait. It covers the records from the

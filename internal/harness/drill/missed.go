@@ -3,6 +3,7 @@ package drill
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"lifeboat/internal/harness/drill/bedside"
 	"lifeboat/internal/harness/drill/logbook"
@@ -22,6 +23,7 @@ type Miss struct {
 	Server  string  `json:"server,omitempty"` // if that is one of a rebuild's
 	Took    float64 `json:"took"`             // in the field's unit; if it never came, the time that it was given
 	Limit   float64 `json:"limit"`
+	Never   bool    `json:"never,omitempty"` // the screens or the lists never came right
 }
 
 func (m Miss) String() string {
@@ -32,6 +34,9 @@ func (m Miss) String() string {
 	what := fmt.Sprint("promise ", m.Promise)
 	if m.Promise == 0 {
 		what = "its machine's memory"
+	}
+	if m.Never {
+		return fmt.Sprintf("%s (%s%s had not come after %.0f s)", what, m.Measure, of, m.Took)
 	}
 	return fmt.Sprintf("%s (%s%s is %.0f, over %.0f)", what, m.Measure, of, m.Took, m.Limit)
 }
@@ -65,6 +70,7 @@ func (r *Report) findMisses(run survival) {
 		hold(0, "server_peak_mib", rebuild.Server, rebuild.ServerPeakMiB, float64(run.memoryMiB))
 		hold(13, "rebuild_seen_p99_ms", rebuild.Server, rebuild.RebuildSeenP99Ms, seenMs)
 		hold(13, "protected_p99_ms", rebuild.Server, rebuild.ProtectedP99Ms, protectedMs)
+		r.Missed = append(r.Missed, neverRight(rebuild)...)
 		if rebuild.SpreadS != nil {
 			hold(14, "spread_s", rebuild.Server, *rebuild.SpreadS, spreadS)
 		} else if rebuild.RebuildS != nil {
@@ -80,7 +86,30 @@ func (r *Report) findMisses(run survival) {
 	}
 }
 
-// Flawless reports whether every promise held, its times included, and nothing was lost for good.
+// neverRight names what did not come right after a server's start, if it was seen to be wrong later than a screen may be.
+// The lists are promised before the history is back.
+func neverRight(r Rebuild) (misses []Miss) {
+	never := func(promise int, measure string, limit float64) {
+		misses = append(misses, Miss{Promise: promise, Measure: measure, Server: r.Server, Took: math.Ceil(r.WatchedS), Limit: limit, Never: true})
+	}
+	if r.Spare {
+		return nil
+	}
+	if r.CareReadyS == nil && r.CareWrongS != nil && *r.CareWrongS > bedside.LagS {
+		never(13, "care_ready_s", bedside.LagS)
+	}
+	if r.BoardS == nil && r.SettledS != nil && r.WatchedS > *r.SettledS+bedside.LagS {
+		never(5, "board_s", *r.SettledS+bedside.LagS)
+	}
+	return misses
+}
+
+// sawCareReady reports whether the screens and the lists were seen to come right after each server's start.
+func (r *Report) sawCareReady() bool {
+	return !slices.ContainsFunc(r.Rebuilds, func(one Rebuild) bool { return !one.Spare && (one.CareReadyS == nil || one.BoardS == nil) })
+}
+
+// Flawless reports whether no promise was missed, its times included, and nothing was lost for good.
 func (r *Report) Flawless() bool { return r.OK() && len(r.Missed) == 0 && r.LostForGood == 0 }
 
 // caveats says what was lost for good, and names each miss.

@@ -19,6 +19,10 @@ func TestTheVerdictNamesEachMissAndEachLoss(t *testing.T) {
 		"13 (protected_p99_ms of server B":            func(r *Report, _ *survival) { r.Rebuilds[0].ProtectedP99Ms = 2001 },
 		"14 (spread_s of server B is 601":             func(r *Report, _ *survival) { r.Rebuilds[0].SpreadS = new(601.0) },
 		"14 (spread_s of server B is 700":             func(r *Report, _ *survival) { r.Rebuilds[0].SpreadS = nil },
+		"13 (care_ready_s of server B had not come":   func(r *Report, _ *survival) { r.Rebuilds[0].CareReadyS, r.Rebuilds[0].CareWrongS = nil, new(4.0) },
+		"5 (board_s of server B had not come":         func(r *Report, _ *survival) { r.Rebuilds[0].BoardS, r.Rebuilds[0].SettledS = nil, new(20.0) },
+		"PASS: no promise was missed, but care was":   func(r *Report, _ *survival) { r.Rebuilds[0].CareReadyS, r.Rebuilds[0].CareWrongS = nil, new(3.0) },
+		"PASS: no promise was missed":                 func(r *Report, _ *survival) { r.Rebuilds[0].BoardS = nil },
 		"memory (server_peak_mib of server B is 1025": func(r *Report, _ *survival) { r.Rebuilds[0].ServerPeakMiB = 1025 },
 		"14 (oldest_lost_s is 900":                    func(r *Report, run *survival) { r.OldestLostS, run.Text = 900, old },
 		"15 (oldest_picture_lost_s is 900":            func(r *Report, run *survival) { r.OldestPictureLostS, run.Pictures = 900, old },
@@ -30,12 +34,19 @@ func TestTheVerdictNamesEachMissAndEachLoss(t *testing.T) {
 	} {
 		r := &Report{SeenP99Ms: new(2000.0), CopiedP99Ms: new(2000.0), RoutineSeenP99Ms: 3000, RoutineProtectedP99Ms: 2000, Rebuilds: []Rebuild{
 			{Server: "B", RebuildS: new(5.0), SpreadS: new(600.0), LivedS: 700, RebuildSeenP99Ms: 3000, ProtectedP99Ms: 2000},
+			{Server: "C", Spare: true},
 		}}
+		b := &r.Rebuilds[0]
+		b.CareReadyS, b.CareWrongS, b.BoardS, b.WatchedS = new(50.0), new(49.0), new(9.0), 60
 		run := survival{enough: true, periodS: 300, memoryMiB: 1024}
 		plant(r, &run)
 		r.findMisses(run)
 		if got := r.Summary(); !strings.Contains(got, want) || r.Flawless() != strings.HasPrefix(want, "PASS:") {
 			t.Errorf("got %q, want %q in it", got, want)
+		}
+		series := &Series{}
+		if series.add(1, r, nil); strings.Contains(series.String(), "every promise held") != strings.Contains(want, "every promise held") {
+			t.Errorf("with %q, a series says %q", want, series)
 		}
 	}
 }

@@ -161,8 +161,10 @@ func (r *Report) Summary() string {
 		r.Written, r.Recovered, r.LostForGood, r.MissingListed, r.Unheard, r.State)
 	caveats := strings.Join(r.caveats(), "; ")
 	switch {
-	case r.Flawless():
+	case r.Flawless() && r.sawCareReady():
 		return "PASS: every promise held. " + counts
+	case r.Flawless():
+		return "PASS: no promise was missed, but care was not watched until it was ready. " + counts
 	case r.OK():
 		return fmt.Sprintf("PASS, BUT %s. %s", caveats, counts)
 	case caveats != "":

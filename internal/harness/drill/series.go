@@ -27,6 +27,8 @@ type Series struct {
 	Missed []uint64 `json:"missed"`
 	// Failed is the seeds that broke a promise, or could not be judged.
 	Failed []uint64 `json:"failed"`
+
+	unwatched int // the drills that did not see care ready
 }
 
 // RunSeries runs the schedules of count seeds from the first, some at a time, and writes one line for each to log.
@@ -68,6 +70,9 @@ func (s *Series) add(seed uint64, r *Report, err error) (outcome string) {
 	if len(r.Missed) > 0 {
 		s.Missed = append(s.Missed, seed)
 	}
+	if !r.sawCareReady() {
+		s.unwatched++
+	}
 	s.LostForGood += r.LostForGood
 	s.Lost += r.Lost
 	s.Duplicated += r.Duplicated
@@ -86,6 +91,10 @@ func (s *Series) OK() bool { return len(s.Failed) == 0 }
 func (s *Series) Flawless() bool { return s.OK() && len(s.Missed) == 0 && s.LostForGood == 0 }
 
 func (s *Series) String() string {
+	if s.Flawless() && s.unwatched > 0 {
+		return fmt.Sprintf("PASS: no promise was missed in %d drills, but in %d care was not watched until it was ready. %d written, %d recovered",
+			s.Drills, s.unwatched, s.Written, s.Recovered)
+	}
 	if s.Flawless() {
 		return fmt.Sprintf("PASS: every promise held in %d drills. %d written, %d recovered", s.Drills, s.Written, s.Recovered)
 	}

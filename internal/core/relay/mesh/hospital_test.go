@@ -14,6 +14,7 @@ import (
 	"lifeboat/internal/format/post"
 	"lifeboat/internal/format/wire"
 	"lifeboat/internal/harness/drill/workload"
+	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/event"
 )
 
@@ -251,9 +252,13 @@ func TestOnANarrowChannelCopiesGoFirstAndThenEachWardsCare(t *testing.T) {
 	t.Parallel()
 	h := newHospital(180, 60, 5, false)
 	h.play(10 * time.Second)
-	if r := h.read(20 * time.Second); r.copied > 3*time.Second || r.seen > 10*time.Second {
+	r := h.read(20 * time.Second)
+	if r.copied > 3*time.Second || r.seen > 10*time.Second {
 		t.Errorf("it went %+v", r)
 	}
+	t.Run("as soon as is promised", func(t *testing.T) {
+		knownbug.Expect(t, "N1190", r.seen <= promised, "a ward's care took %v to be seen, at p99", r.seen)
+	})
 }
 
 // BenchmarkAnOutage prints the air and the waits for each stretch of an outage, and with -v what was sent.

@@ -217,6 +217,9 @@ func TestCareIsReadyOnlyOnceAPlantedFaultHasEnded(t *testing.T) {
 			if ready, back := since(w.ReadyAt()), since(w.BackAt()); ready != c.ready || back != c.back {
 				t.Errorf("ready after %v and back after %v, want %v and %v; at the end, %v", ready, back, c.ready, c.back, w.Last())
 			}
+			if wrong := since(w.WrongAt()); c.ready == never && wrong < 54 || c.ready != never && wrong != c.ready-1 {
+				t.Errorf("they were last wrong after %v", wrong)
+			}
 		})
 	}
 }

@@ -70,6 +70,7 @@ type Watch struct {
 	mu          sync.Mutex
 	ready, back spell   // of the phones that are right within LagS, and within SlackS
 	lastOpen    float64 // the last look at which a phone was judged
+	lastWrong   float64 // the last at which too many were wrong; Never if there was none
 	lastLook    float64
 	last        Look
 }
@@ -134,7 +135,7 @@ type Look struct {
 
 // NewWatch starts to follow some phones, given by number.
 func NewWatch(start Start, phones []Phone) *Watch {
-	w := &Watch{Start: start, charts: map[event.Entity]*chart{}, through: math.Inf(-1), lastOpen: start.T}
+	w := &Watch{Start: start, charts: map[event.Entity]*chart{}, through: math.Inf(-1), lastOpen: start.T, lastWrong: logbook.Never}
 	w.wrote, w.attended = map[int]float64{}, map[logbook.Attendance]float64{}
 	w.ready.since, w.back.since = logbook.Never, logbook.Never
 	for n, p := range phones {
@@ -254,6 +255,9 @@ func (w *Watch) note(t float64, look Look) {
 	w.last, w.lastLook = look, t
 	if look.Open > 0 {
 		w.ready.note(t, look.Wrong, look.Open, allReadAt)
+		if w.ready.since == logbook.Never {
+			w.lastWrong = t
+		}
 		if !w.back.audited {
 			w.back.note(t, look.Grave, look.Open, allReadAt)
 		}
@@ -266,6 +270,13 @@ func (w *Watch) ReadyAt() float64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.ready.began()
+}
+
+// WrongAt is the last time at which over one in 100 of the open phones was wrong. It is Never if that has not been so.
+func (w *Watch) WrongAt() float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lastWrong
 }
 
 // BackAt is the first time from which they were right for logbook.SteadyS, if a screen may be SlackS behind.

@@ -30,6 +30,7 @@ type Result struct {
 	// What staff saw. The stage fills these in.
 	CareReadyS         *float64 `json:"care_ready_s"`
 	CareBackS          *float64 `json:"care_back_s"`
+	CareWrongS         *float64 `json:"care_wrong_s"`
 	BoardS             *float64 `json:"board_s"`
 	SpreadS            *float64 `json:"spread_s"`
 	RebuildSeenP50Ms   float64  `json:"rebuild_seen_p50_ms"`

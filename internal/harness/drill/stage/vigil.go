@@ -239,7 +239,7 @@ func (s *Stage) addVigil(result *gauge.Result, server *Server, end float64) {
 	v.mu.Unlock()
 	since := server.Gauge.Since
 	result.CareReadyS, result.BoardS, result.SpreadS = since(ready), since(board), since(spread)
-	result.CareBackS, result.WatchedS = since(v.BackAt()), *since(watched)
+	result.CareBackS, result.CareWrongS, result.WatchedS = since(v.BackAt()), since(v.WrongAt()), *since(watched)
 	if (ready == logbook.Never || board == logbook.Never) && !result.Spare {
 		result.StillWrong = v.summary()
 	}
