@@ -26,6 +26,7 @@ import (
 	"lifeboat/internal/host/wake"
 	"lifeboat/internal/service/app"
 	"lifeboat/internal/service/cases"
+	"lifeboat/internal/storage/kit"
 	"lifeboat/internal/storage/store/diskstore"
 )
 
@@ -61,6 +62,7 @@ type site struct {
 	phones   []*handset.Handset
 	chores   sync.WaitGroup
 
+	server     *serverhost.Host
 	stopServer func()
 }
 
@@ -78,7 +80,7 @@ func open(t *testing.T, sc *scenario.Scenario, past *history.Site) *site {
 		}
 		time.Sleep(time.Minute) // for goroutines that wait on a timer
 	})
-	s.startServer(ctx, t)
+	s.startServer(ctx, t, scenario.FirstServer, nil)
 	s.startPhones(t)
 	time.Sleep(quietStart)
 	s.openApps(ctx)
@@ -91,19 +93,22 @@ type tcpListener struct{ net.Listener }
 
 func (tcpListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7443} }
 
-func (s *site) startServer(ctx context.Context, t *testing.T) {
+// startServer makes a replacement if it is given the kit.
+func (s *site) startServer(ctx context.Context, t *testing.T, name string, k *kit.Kit) {
 	s.cable = s.channel.AddStation(0)
 	s.cable.Wire()
 	host, err := serverhost.Open(serverhost.Config{
-		Dir: s.ServerDir(scenario.FirstServer), URLs: []string{history.URL(0)}, Clock: s.clock.Now, Disk: diskstore.Options{NoSync: true},
+		Dir: s.ServerDir(name), Kit: k, URLs: []string{history.URL(0)}, Clock: s.clock.Now, Disk: diskstore.Options{NoSync: true},
 		TakePort: func(string, string) (net.Listener, error) {
 			return tcpListener{s.cable.Listen(history.Address(0))}, nil
 		},
 		Server: server.Config{
 			Essential: record.EssentialKinds, Care: cases.Care(), Topics: topics.Of, SyncPeriod: drilltime.Seconds(s.scenario.Sync.PeriodS),
+			PageSize: s.scenario.Server.PageSize,
 		},
 	})
 	check(t, err)
+	s.server = host
 	ctx, s.stopServer = context.WithCancel(ctx)
 	s.chores.Go(func() { _ = host.Run(ctx) })
 }
