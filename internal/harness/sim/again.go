@@ -59,6 +59,20 @@ func (w *World) rebuildAgain() error {
 	})
 }
 
+// offeredWithin is longer than any phone goes without a ping.
+const offeredWithin = 30 * time.Second
+
+// awaitAuthors gives living phones time to offer their saved writes that the history lacks. They do so from memory, once a
+// ping has told them that the rebuild is over. A second server would otherwise be compared with a first that was not done.
+func (w *World) awaitAuthors() error {
+	history, err := historyOf(w.chief().committed().Snapshot())
+	if err != nil || !slices.ContainsFunc(w.living(), func(d *device) bool { return d.disk.truth.SavedBeyond(history) }) {
+		return err
+	}
+	w.wait(offeredWithin)
+	return w.waitFor(patience, w.quiet)
+}
+
 // quiet is settled, and also waits out a stated limit: a blank server learns of a revocation only from a phone that has it.
 func (w *World) quiet() error {
 	if err := w.settled(); err != nil {

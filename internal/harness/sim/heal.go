@@ -33,6 +33,9 @@ func (w *World) heal() error {
 	if err := w.waitFor(patience, w.quiet); err != nil {
 		return err
 	}
+	if err := w.awaitAuthors(); err != nil {
+		return err
+	}
 	if err := w.waitFor(patience, w.followKit); err != nil {
 		return err
 	}

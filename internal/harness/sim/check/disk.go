@@ -238,6 +238,15 @@ func (d *Disk) Destroy() {
 	d.Outbox(nil)
 }
 
+// SavedBeyond reports whether a history lacks a write that was made on this disk, and was called safe.
+func (d *Disk) SavedBeyond(history []event.Entry) bool {
+	has := map[event.ID]bool{}
+	for i := range history {
+		has[history[i].ID] = true
+	}
+	return slices.ContainsFunc(d.record.order, func(w *write) bool { return w.author == d && w.state == event.Safe && !has[w.ID] })
+}
+
 func (d *Disk) eachBody(entries []event.Entry, visit func(*write, event.Position)) {
 	for i := range entries {
 		if w := d.record.writes[entries[i].ID]; w != nil && entries[i].Body != nil {
