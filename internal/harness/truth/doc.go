@@ -12,5 +12,6 @@
 //  3. An answer is right, or is visibly in doubt about that very question. No doubt excuses a patient in care who is on no
 //     board, or an allergy that is not shown.
 //  4. While a story's records tell a lie that nothing could detect, such as care that was typed on the wrong patient and is
-//     not yet corrected, it is judged only on its allergies, tourniquets, wrong blood and open orders, and on who is in care.
+//     not yet corrected, it is judged on its allergies, tourniquets, wrong blood and open orders, and on who is in care. A
+//     wristband whose records tell of one plain stay is also held to what they say of its place, triage, flag and doses.
 package truth

@@ -65,6 +65,7 @@ func (g *game) judgeStory(p *playing, boards map[string]board) {
 	patients := factsOf(p.recorded)
 	if patients == nil {
 		g.judgeOutstanding(p, boards)
+		g.judgeAsTyped(p, boards)
 	}
 	p.toSort = false
 	for _, f := range patients {
@@ -156,16 +157,21 @@ func (h hearing) board(ward string, b board, charted row) {
 	h.presence(ward, b, charted)
 	for _, r := range b[h.truth.band] {
 		h.hazards(r)
-		if r.OpenAlerts > 0 { // a press on the row shows them
-			r.Alerts = charted.Alerts
-		}
-		h.row(r)
-		h.flag(r)
-		for _, due := range r.Due {
-			i := slices.IndexFunc(h.truth.orders, func(o orderFacts) bool { return o.What == strings.ToLower(due.Drug) })
-			right := i >= 0 && h.isDue(due.At, h.truth.orders[i].due)
-			h.weigh("due on the board", right, due.At == 0 || h.mayHaveLeft(r), due.Drug+" at "+face(due.At), "otherwise")
-		}
+		h.line(r, charted)
+	}
+}
+
+// line weighs a patient's row of a board, but for its hazards of blood.
+func (h hearing) line(r, charted row) {
+	if r.OpenAlerts > 0 { // a press on the row shows them
+		r.Alerts = charted.Alerts
+	}
+	h.row(r)
+	h.flag(r)
+	for _, due := range r.Due {
+		i := slices.IndexFunc(h.truth.orders, func(o orderFacts) bool { return o.What == strings.ToLower(due.Drug) })
+		right := i >= 0 && h.isDue(due.At, h.truth.orders[i].due)
+		h.weigh("due on the board", right, due.At == 0 || h.mayHaveLeft(r), due.Drug+" at "+face(due.At), "otherwise")
 	}
 }
 
