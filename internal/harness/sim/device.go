@@ -121,7 +121,11 @@ func (d *device) lose() {
 func (d *device) tick() {
 	c := d.app
 	w := d.world
-	if c == nil || c.paused > 0 {
+	if c == nil {
+		return
+	}
+	if c.paused > 0 {
+		d.followSavedNewsInPause()
 		return
 	}
 	if d.joined == 0 && c.engine.Status().Enrolled && !d.disk.Dirty() {

@@ -115,6 +115,13 @@ func (d *device) followSavedNews() {
 	s.ahead = ahead
 }
 
+// followSavedNewsInPause counts the time for which a paused phone's server is at work, since that passes its writes on.
+func (d *device) followSavedNewsInPause() {
+	if k := d.app.link; k != nil && !k.leader.ended && k.leader.paused == 0 {
+		d.saved.since = max(d.saved.since, d.world.now-savedNewsFor)
+	}
+}
+
 // vouchesForItself reports whether a phone has all its own writes that are not safe, on one device.
 func (w *World) vouchesForItself(d *device) bool {
 	return !w.copied[d.id] && !w.forgetful[d.id] && (d.app == nil || !d.disk.truth.Harmed())
