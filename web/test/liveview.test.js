@@ -129,6 +129,7 @@ test("she is warned after two groups that were apart have met", async (t) => {
   await Promise.all([bea.close(), desk.kill()]);
   await site.destroy();
   await amal.sees(inTouch);
+  amal.hubStays = true;
   await treat(amal, "P-2");
   // Only a hub's answer names a phone, so the hub has had the rest. It names the one that it has missed first.
   await amal.record("Dose", { Drug: "paracetamol", [amount]: "1 g" }, /No word from .*(bea|desk)/);

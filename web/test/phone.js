@@ -13,9 +13,13 @@ const pin = "2580";
 const jargon = /\b(terms?|seal(s|ed)?|fingerprints?|ledger|stamp(s|ed)?)\b/i;
 /** What a form says when it has had no answer from its server. */
 const noAnswer = /not been able to check|could not check whether|may lack records of this unit|Ask before you give it/;
-/** What a form asks when a hub that seems to be in reach has not answered it. */
-const lateHub = /could not check (whether|which beds)|may lack (records of this unit|some earlier records)/;
-const isOnline = `import("/app/engine.js").then(({ call }) => call("status")).then(({ online }) => online)`;
+/** What it says when it has had none from a hub. */
+const noWordFromHub =
+  /not been able to check|could not check (whether|which beds)|may lack (records of this unit|some earlier records)|no other phone has answered/;
+/** How long a form waits for an answer before it asks. A busy machine can only make that longer. */
+const formPatienceMs = 3000;
+/** A phone gives up a silent hub within 25 s, which is less than so many such waits. */
+const lateHubPresses = 10;
 
 /** Keeps the app from locking itself while a slow run is busy with other phones. A test that moves its clock still locks it. */
 const stayInUse = `setInterval(() => dispatchEvent(new Event("keydown")), 120_000)`;
@@ -45,6 +49,8 @@ export class Phone {
   native;
   /** The site that it was made for. @type {Site | undefined} */
   site;
+  /** A test sets this while there is no server, and a hub that it keeps running. Only a stall can then cut the phone off. */
+  hubStays = false;
   /** How long that site's log was when a form last waited for its server. */
   #logged = 0;
 
@@ -206,42 +212,54 @@ export class Phone {
     await this.press(form);
     await this.fill(fields);
     await this.submit();
-    await (warning ? this.sees(warning).then(() => this.goOn()) : this.#outlastLateHub());
+    if (warning) await this.sees(warning).then(() => this.goOn());
     await this.page.locator("#screen form").waitFor({ state: "detached" }).catch(this.#explain);
   }
 
   /**
-   * Presses Record, and waits until the form has been checked with a server that was running, if there is one.
+   * Presses Record, and waits until the form has been checked with a server or a hub that was running, if there is one.
    *
-   * A form rightly warns when its server stands still. Only if the server has itself logged that is the warning set aside,
-   * unanswered, and the form checked afresh. Any other warning stays for the test to judge.
+   * A form rightly warns when either stands still, or its hub has died and not been missed yet. Only on evidence of that is the
+   * warning set aside, unanswered, and the form checked afresh. Any other warning stays for the test to judge.
    */
   async submit() {
-    await this.press("Record");
-    await this.#checked();
-    if (!this.site || (await this.page.locator("footer .finding", { hasText: noAnswer }).count()) === 0) return;
-    if (!(await this.site.hasStoodStill(this.#logged))) return;
-    this.#logged = this.site.log.length;
-    await eventually(async () => assert.ok(await this.page.evaluate(isOnline), "it has not found its server again"));
-    await this.#submitAfresh();
+    for (let presses = 1; ; presses++) {
+      if (this.hubStays) await eventually(async () => assert.ok((await this.#status()).copies.in_touch, "no hub"));
+      const began = performance.now();
+      await this.press("Record");
+      await this.#checked();
+      const hubWasLate = presses < lateHubPresses && (await this.#hubWasLate(performance.now() - began));
+      if (!hubWasLate && !(await this.#outlastStalledServer())) return;
+      await this.page.locator("#screen form > div").dispatchEvent("input", { bubbles: false }); // as after any change
+    }
   }
 
-  async #submitAfresh() {
-    await this.page.locator("#screen form > div").dispatchEvent("input", { bubbles: false }); // as after any change
-    await this.submit();
+  /** Whether the form has had no answer from a server that has itself logged a stall. If so, it waits until the phone is online. */
+  async #outlastStalledServer() {
+    if (!this.site || !(await this.#asks(noAnswer)) || !(await this.site.hasStoodStill(this.#logged))) return false;
+    this.#logged = this.site.log.length;
+    await eventually(async () => assert.ok((await this.#status()).online, "it has not found its server again"));
+    return true;
   }
 
   /**
-   * With no server, a form rightly asks while its hub is slow, or has died and not been missed yet. This waits until the hub has
-   * answered or been given up, and answers nothing. A question that outlasts that fails the test.
+   * Whether the form has had no answer from a hub, though it has waited in full or the phone has just lost a hub that stays.
+   * @param {number} waitedMs
    */
-  async #outlastLateHub() {
-    const asked = this.page.locator("footer .finding", { hasText: lateHub });
-    if ((await asked.count()) === 0 || (await this.page.evaluate(isOnline))) return;
-    await eventually(async () => {
-      await this.#submitAfresh();
-      assert.deepEqual(await asked.allTextContents(), []);
-    });
+  async #hubWasLate(waitedMs) {
+    if (!(await this.#asks(noWordFromHub))) return false;
+    const { online, copies } = await this.#status();
+    return !online && (waitedMs >= formPatienceMs || (this.hubStays && !copies.in_touch));
+  }
+
+  /** @returns {Promise<{ online: boolean, copies: { in_touch: boolean } }>} */
+  #status() {
+    return this.page.evaluate(`import("/app/engine.js").then(({ call }) => call("status"))`);
+  }
+
+  /** @param {RegExp} question */
+  async #asks(question) {
+    return (await this.page.locator("footer .finding", { hasText: question }).count()) > 0;
   }
 
   /** Waits until the open form has been recorded, or has stopped at what its check found. */

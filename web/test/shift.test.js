@@ -119,6 +119,7 @@ async function shift(t, served) {
   if (!served) {
     await site.destroy();
     for (const phone of [doctor, nurse]) await phone.sees("No server, but in touch with other phones.");
+    doctor.hubStays = nurse.hubStays = true;
   }
 
   /**
