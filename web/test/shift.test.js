@@ -130,10 +130,12 @@ async function shift(t, served) {
   async function caughtAtOnce(write, findings) {
     await doctor.page.evaluate(holdBack("work"));
     const id = await save(nurse, write);
-    const { type, key } = /** @type {{ type: string, key: string }} */ (write);
+    const { type, key, kind } = /** @type {{ type: string, key: string, kind: string }} */ (write);
     const chart = `call("${type === "patient" ? "chart" : "unit"}", { key: "${key}", lines: 1 })`;
     const state = `import("/app/engine.js").then(({ call }) => ${chart}).then(({ states }) => states["${id}"])`;
-    if (served) await eventually(async () => assert.notEqual(await nurse.page.evaluate(state), "local"));
+    // Only a dose's form calls colleagues. Any other can find only what has reached the server or the hub.
+    if (served || kind !== "drug_dose")
+      await eventually(async () => assert.notEqual(await nurse.page.evaluate(state), "local"));
     assert.match(await submit(doctor).finally(() => doctor.page.evaluate("release()")), findings);
     await throwAway(doctor);
   }
