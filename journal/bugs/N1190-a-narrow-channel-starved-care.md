@@ -13,5 +13,6 @@
 **Fix.** Late posts go with every turn, a late turn has all of its ward's care, and the period runs while a member waits. The hub measures that wait, and holds back first calls and notes, and then other wards' blood and arrivals (`live/priority.go`). [The design and its figures](../a-wards-care-first.md).
 
 **Tests.** `TestOnANarrowChannelCopiesGoFirstAndThenEachWardsCare`, `TestAMembersPeriodRunsWhileItWaitsForTheWindow`, and those of `live/priority_test.go`. Each failed with its part of the fix taken out.
+The first also has the expected failure for what is left: a ward's care takes 7.5 s at p99 there, and not 2.
 
 **Cost.** While a ward's care takes all the air, notes and other wards' blood do not come at all, where about half of the blood did. A phone with a unit open is still sent it. Doses stay in doubt throughout, as they did. A `Watch` has one more field, and topics have a fourth class.

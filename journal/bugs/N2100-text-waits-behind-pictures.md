@@ -21,3 +21,6 @@
 A larger weight would hold up the syncs that protect new writes, and was not tried. Reports and seals take a fifth to a quarter of the air meanwhile, and nobody has looked at why.
 
 **Tests.** `TestOldRecordsDoNotWaitForNewerPictures` and `TestOpenedPicturesShareRequestsAndTakeTurnsWithOldRecords`.
+
+**Expected to fail.** `TestPicturesComeBackAtHalfTheAirsRateAfterARaid` plays a small raid in simulated time. After twice the time that the air needs, 40 to 54 of its 128 pictures were back in six runs. All took 4.3 times that time.
+New shares took 18 s of the air, reports and seals 8, and the pictures themselves 24. With all the pictures in a few pages, whose sharing begins only at the end, it took 1.7 times.

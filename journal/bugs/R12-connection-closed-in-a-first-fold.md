@@ -17,3 +17,9 @@ So a first fold does not exhaust 1 GiB, though it takes more than the 411 MiB th
 | An idle connection was closed | The script opens one for each request |
 
 What remains is a panic in a fold, which would now mark one chart and be logged (A8), or a kill from outside on a shared machine. Neither can be told from the record. There is no test, as there is no known trigger.
+
+**Read again for 0.9.0,** and still no trigger was found. The run was not repeated.
+
+- The minute that a caller has to send a request does not run on while it is answered. `TestARequestThatHasArrivedOutlastsTheTimeToSendIt` shows that in simulated time.
+- A board or a report breaks its connection only if its rows cannot be read a second time, or its token is revoked. Neither goes by the minute's limit.
+- A server that stands still for 30 s between taking a connection and reading its request closes it. A starved machine could do that to any read.

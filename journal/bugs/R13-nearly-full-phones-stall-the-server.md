@@ -25,3 +25,8 @@ The memory is within 1 GiB by little. With all 12 million events and ordinary bu
 
 **Parts of pages are now shared.** Each keeper had been sent as much of a page as it had room for, so no two parts were alike. A keeper with no room for the page is now sent one block of 4,096 entries at a time, and a round compresses each block once.
 `TestAPageIsCompressedOnlyOnceMoreForKeepersWithNoRoomForAllOfIt` counts that work: each entry was done three times over, and is now done once. It measures neither time nor memory, and the drill was not run again. Such a keeper needs up to four rounds for what took one.
+
+**What is left, and its test.** In simulated time, 2,000 roomy phones had a backlog of 100,000 safe within a second. With budgets of 480 kB they took almost none of it, and the server's rounds of copies took 13 s of its loop in 3 s.
+Each round offers all of the backlog to every phone, though it has no room, and works out afresh what is short after each.
+`TestRoundsOfCopiesCostLittleWhileNoPhoneHasRoom` is expected to fail: with 200 such phones the server allocates 208 MB a second. It passes if a round leaves out the phones that have no room.
+That was tried only to check the test, since other rules go by the same list of keepers. The test says nothing of the peak of memory.
