@@ -32,11 +32,11 @@ None reached its aim, which is 100,000 stories for the charts and 20,000 for eac
 | --- | --- | --- | --- |
 | Charts | Before the fix of N4208, from seeds 910,000,000 and 920,000,000 | 25,000 | 1: [N4208](bugs/N4208-discharge-after-a-filed-return.md), now raised |
 | Charts | With that fix, from 950,000,000 | 7,500 | 0 |
-| Charts | `ba4510f2`, from 970,000,000 | 33,000 | 1: [N4210](bugs/N4210-started-infusion-is-due-after-a-merge.md), open |
+| Charts | `ba4510f2`, from 970,000,000 | 33,000 | 1: [N4210](bugs/N4210-started-infusion-is-due-after-a-merge.md), since fixed |
 | Referrals | Before N4208's fix, from 930,000,000, and after it, from 960,000,000 | 4,000 and 1,000 seeds | 0 |
 | Doses | Before N4208's fix, from 940,000,000 | 1,000 | 2 |
 
 The charts' stories set no maximums, so they do not judge the hazard `overdose`. Later changes to that hazard were not soaked.
 
 In both failed stories of doses, an order was struck and typed again just as its server was destroyed, and only the correction survived. Seed 940000004 then showed [N4207](bugs/N4207-chart-with-no-order-is-called-complete.md).
-By its log, seed 940000626 is the judge's fault: it wants that order to be due, though it was never safe. The judge was not changed. Both fail on `9dc95739` too.
+Seed 940000626 was [the judge's fault](bugs/N4570-the-judge-of-doses-wanted-an-unsaved-order.md): it wanted that order to be due, though it was never safe. Both fail on `9dc95739` too.

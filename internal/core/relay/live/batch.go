@@ -152,7 +152,7 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 	f, withBacklog := &p.feed, backlogRoom > 0
 	news := &wire.PostsNews{Fetch: f.fetch, Unknown: !f.started && f.read != 0}
 	f.fetch = nil
-	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged()}
+	batch := &wire.Posts{Clock: v.clock.Milliseconds(), Read: f.read, Fresh: len(posts), Bridged: v.bridged(), Apart: v.apartFor(p)}
 	if withBacklog {
 		posts = f.takeBacklog(posts, backlogRoom, v.lowestSent())
 	}
@@ -187,7 +187,8 @@ func (v *View) sendBatch(p *peer, posts []post.Post, backlogRoom int) {
 	if len(posts) > 0 || v.hub && (v.shortOfAir || f.owesYours) {
 		batch.Ack = v.charge(f, len(batch.Signatures)+len(batch.Packed)+len(batch.News), p.calls.sentAt == v.time.Now, withBacklog && f.hasBacklogTo(v.lowestSent()))
 	}
-	f.owesAnswer, f.owesYours, f.hurried = false, false, false
+	batch.Ack = batch.Ack || f.probed && !f.flight.awaited
+	f.owesAnswer, f.owesYours, f.hurried, f.probed = false, false, false, false
 	if len(f.fresh) == 0 { // posts that the window has held back stay due
 		f.slotAt, f.sentAt = 0, v.time.Now
 	}
