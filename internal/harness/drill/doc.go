@@ -86,7 +86,8 @@
 //     is 0, or 1 with `--strict`. Times depend on the machine, and are promised only for Ridgeback's load and channel.
 //   - `PASS`: None of those. It says that every promise held only if `care_ready_s` and `board_s` came after each server's start.
 //
-// `missed[]` has the `promise`, the `measure`, what it `took` and the `limit`, for each of these:
+// `missed[]` has the `promise`, the `measure`, what it `took` and the `limit`, for each of these. It has `never` if the screens
+// or the board did not come right.
 //
 //   - Promise 5: `board_s` never came, though it was watched for over 3 s after `settled_s`.
 //   - Promise 12: `seen_p99_ms` is over 2 s.
