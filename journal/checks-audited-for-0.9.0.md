@@ -93,3 +93,50 @@ Seven known issues have no expected failure: N1190, N2100, L24, L51, D2, R12 and
 - The simulator's `acts.go`, `heal.go`, `keeping.go` and `views.go`, and the new parts of `check/`, which rest on the earlier readings.
 - `protocol.md` and package comments, which have limits too.
 - Any browser test, or any drill at full size. So the mended judge has not been run on `narrow-channel`, where its fault was first seen.
+
+## A later reading, up to `031fb268`
+
+Another reader (a model), who had changed none of these, read what was changed after `4d13a35f`, and some of what is listed just above. This part replaces the rows above where they differ.
+
+**One check had been eased, and is restored.** The verdict of the drill and two judges of the simulator were wrong, and are mended.
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| `Phone.record` outlasted a late hub | **Eased, and restored** | It bore with four doubts for 90 s, with no sign of a late hub, and even with no hub. It now needs evidence: [N4593](bugs/N4593-browser-tests-and-a-late-hub.md). |
+| A transfusion in `rebuild.test.js` expects a question | Follows a fix | A phone that is alone must ask, and the test demands that. |
+| Three fixtures wait 10 s, for authors to forget their writes | As strict | No assertion changed, and each still shows that its records are absent. With no wait, authors bring them back, and the tests of lone bodies lose their scenes. `ownsaved_test.go` has that case. |
+| `hubs/timing_test.go` | As strict | A phone that is timed once too often fails it. Its test of a radio with no limits still fails if that rule is taken out. A hub that never answers is left off the list, one round later. |
+| The census: a late triage, the base line of `sequelwards_test.go`, and an arrival with no ward | As strict | Each wants a line for more wards, and exactly those. The base line is now a fold's, which is what a real list has. The cost is still held by `TestOnlyAPatientWhoMayBeBackWithNoWardIsListedForEveryWard`. |
+| `import_end_test.go`, and the deleted tests of a rescue's date | Stricter | Each step leaves a damaged disk's gap open after more kinds of file. In the end none closes it, and no rescue is dated. |
+| N3756's spare has a key of its own | Stricter | So has a real spare. It must have all six records, and be sent none twice. |
+| The tests of overdoses | As strict, but for the rule of a later weight that is listed above | An infusion's form has one more note, and the other changes are new cases. |
+| The drill's judge excuses a doubt for a lost visitor's surgery, and then for its vital signs | Wider, with its rule | That is what the fix of N4450 promises. Over four hours, or with the phone heard, it is still a fault. |
+| Two of the API's fixtures have a phone say that it leaves | As strict | They are about skipped writes. The silent phone has a new test. |
+| The ward of silent phones sends an unsaved order again | As strict | The API tells its callers to. A saved one gets no such help. |
+| The simulator's `acts.go`, `keeping.go`, `views.go` and `heal.go`, since 0.8.0 | As strict for records | The 2 s are not held for pictures. Holders have two more sync periods for the second stage of their release. |
+| `check/judge`, since 0.8.0 | Stricter | An exception excuses only the writes that it names, and a spell with no samples fails. |
+| `drill/budget` | New, and sound | It has no limit for paced traffic but the total, which is expected to fail. |
+
+### Expected failures
+
+N1190, N2100 and R13 now have one each, in simulated time. R12 has none, since [no trigger is known](bugs/R12-connection-closed-in-a-first-fold.md).
+At `2be14f5b`, every other known issue but L24 and L51 had a test that CI runs, and every such test had its row. The two in browsers, D2 and N3200, are marked `todo`, so nothing fails if their bugs go.
+
+### The two weak checks that were open
+
+**L57 is partly done.** While a slip or paperwork stands, a wristband whose records tell of one plain stay is held to them: its place, triage, flag, orders and due doses, on the API's chart and the apps' boards.
+`TestAWrongAnswerIsCaughtWhileASlipStands` plants four faults. Still unjudged then are merged wristbands, second stays and a late registration. So are lost pages, reads in a rebuild, the forms, and doses after a clock jumps.
+
+**L59 stays open.** The soaks were again far short of their aims, and none is of the released commit.
+
+| Soak | Build | Played | Failures |
+| --- | --- | --- | --- |
+| The simulator, from seed 9,700,000 | `2be14f5b` | 1,500 | 3, all the judge's: [N4591](bugs/N4591-second-server-compared-too-soon.md) and [N4592](bugs/N4592-judge-stood-still-with-a-paused-phone.md) |
+| That, with those mended, from 9,702,000 | `031fb268` | SOAK2 |
+| Ward stories, with the new judge | `2be14f5b` | 13,500 | 1, which the old judge finds too: [N4594](bugs/N4594-a-board-asks-what-the-chart-does-not.md) |
+
+### Still not checked
+
+- `check/story`, `check/client` and `check/record`, and most of `protocol.md`.
+- The drill's mended judge of screens at full size.
+- This reader's own changes to the simulator's judges and to `Phone.submit` have had no second reader.
