@@ -132,7 +132,7 @@ At `2be14f5b`, every other known issue but L24 and L51 had a test that CI runs, 
 | Soak | Build | Played | Failures |
 | --- | --- | --- | --- |
 | The simulator, from seed 9,700,000 | `2be14f5b` | 1,500 | 3, all the judge's: [N4591](bugs/N4591-second-server-compared-too-soon.md) and [N4592](bugs/N4592-judge-stood-still-with-a-paused-phone.md) |
-| That, with those mended, from 9,702,000 | `031fb268` | SOAK2 |
+| That, with those mended, from 9,702,000 | `031fb268` | 900 | None |
 | Ward stories, with the new judge | `2be14f5b` | 13,500 | 1, which the old judge finds too: [N4594](bugs/N4594-a-board-asks-what-the-chart-does-not.md) |
 
 ### Still not checked
