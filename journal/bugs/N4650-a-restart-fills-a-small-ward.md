@@ -6,7 +6,7 @@
 
 **Cause.** A new server gave a fourth keeper to every entry whose three were in one ward, however old, and used all of a phone's room. That undid what syncs had released on purpose.
 
-**Fix.** It does so only for the last two sync periods' entries, which is about what a running server remembers. Those copies leave a quarter of the phone's room free, and new writes go first.
+**Fix.** It does so only for the last two sync periods' entries, which is about what a running server remembers. Those copies leave a quarter of the phone's room free, and new writes go first. A running server's fourth copies could fill a phone too, and now leave a sixteenth.
 
 **Test.** `TestARestartLeavesASmallWardRoomForNewWrites` failed before.
 

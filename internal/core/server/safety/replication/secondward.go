@@ -18,9 +18,9 @@ import (
 // first. The other wards drop the copies that they carry once it is safe. So it gets a fourth keeper, as soon as one of them can
 // take it. A server that has just started does not know which entries those are, and works that out from the phones' reports.
 
-// Copies of entries from before the server's start leave one part in inheritedReserve of a phone's room for new writes.
-// A sync may have released those very entries to make that room.
-const inheritedReserve = 4
+// A fourth copy leaves this part of a phone's room for new writes. One from before the server's start leaves ReserveShare,
+// since a sync may have released that very entry to make room.
+const fourthCopyReserve = 16
 
 // secondWardEvery is how often such a keeper is looked for, for each five hundred phones.
 const secondWardEvery = 500 * time.Millisecond
@@ -161,18 +161,17 @@ func (r *Replicator) SpreadToSecondWard(round Round) {
 			continue
 		}
 		lacked := wanted.Minus(byWard[wardOf(h)]).Minus(unsure.Intersect(hasHad[wardOf(h)])).Minus(c.Released)
-		room := h.Space.Free - h.Space.Owed
+		reserve := h.Space.Room / ReserveShare
 		if fresh := lacked.Intersect(w.entries); len(fresh) > 0 {
-			lacked = fresh
-		} else {
-			room -= h.Space.Room / inheritedReserve
+			lacked, reserve = fresh, h.Space.Room/fourthCopyReserve
 		}
+		room := min(h.Space.Free-h.Space.Owed-reserve, RecopyBytes)
 		if len(lacked) == 0 || room <= 0 || round.PhonesFull {
 			continue
 		}
 		if w.atRest = false; c != failed && r.lanes.Idle(c, delivery.Bulk) {
 			w.keeper, w.sentAt = c, r.now()
-			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, min(room, RecopyBytes), false); len(w.sent) > 0 {
+			if w.sent = r.sendCopies(delivery.Sources{}, c, delivery.Bulk, lacked, room, false); len(w.sent) > 0 {
 				return
 			}
 		}
