@@ -11,3 +11,5 @@
 **Test.** `TestARestartLeavesASmallWardRoomForNewWrites` failed before.
 
 **Cost.** After a restart, a ward whose phones are all over three quarters full gets such entries only as its syncs see fit.
+
+**Left.** The tester's cases with a restart or a rebuild now lose nothing. With no restart, a burst of 30,000 writes still fills a ward's one phone of 1 MB to that sixteenth, and 24 of the next 200 writes were lost with the other ward. That ward is then full, which is [N4502](N4502-a-large-ward-takes-the-shares.md). To leave a quarter there too would give no fourth copy at any site that is three quarters full.
