@@ -83,9 +83,20 @@ func TestAChangeOfRateIsNoNewBag(t *testing.T) {
 		w.write("drug_dose", `{"order":%q,"dose":"90 mg","rate":%q}`, order, rate)
 	}
 	w.wait(5 * time.Hour)
-	w.finds("", "drug_dose", bolus)
+	w.finds("question limit.notComparable", "drug_dose", bolus) // with an hour of the bag left, the last change may have been a new one
 	w.write("drug_dose", bolus)
 	w.expect("alerts", w.alerts(), "")
+
+	w = wardWithDailyMaximums(t)
+	order = w.infuse(`{"drug":"morphine","dose":"90 mg","rate":"6 mg/h"}`)
+	for _, rate := range []string{"7 mg/h", "8 mg/h", "6 mg/h"} {
+		w.wait(2 * time.Hour)
+		w.write("drug_dose", `{"order":%q,"dose":"90 mg","rate":%q}`, order, rate)
+	}
+	w.wait(11 * time.Hour)
+	w.finds("", "drug_dose", bolus)
+	w.write("drug_dose", bolus)
+	w.expect("alerts after early changes", w.alerts(), "")
 }
 
 func TestStartingAnInfusionIsAddedToEarlierDoses(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lifeboat/internal/clinic/finding"
 	"lifeboat/internal/clinic/record"
 	"lifeboat/internal/clinic/words"
 	"lifeboat/internal/model/phrase"
@@ -50,19 +51,23 @@ func (l *List) markAllergies() {
 // was given for going on with the order is such a decision. A later course ends no hazard of a dose that followed the allergy.
 func (l *List) raiseHazards(in *record.Inbox) {
 	raised := map[[2]*record.Record]bool{}
-	raise := func(a allergy, r *record.Record, headline phrase.Phrase) {
+	raise := func(a allergy, r *record.Record, headline phrase.Phrase, former *order) {
 		if pair := [2]*record.Record{a.record, r}; !raised[pair] {
 			raised[pair] = true
 			alert := in.RaiseHazard(record.AlertAllergy, headline, pair[:], l.chart.Describe)
 			if answer, given := l.byID[r.ID].answers().To(a.danger()); given && alert.Decision == nil {
 				alert.Decision, alert.Acknowledged = answer.Decision(), true
 			}
+			if former != nil && alert.Decision == nil {
+				alert.Decision = l.decisionOn(former, a)
+				alert.Acknowledged = alert.Decision != nil
+			}
 		}
 	}
 	for _, o := range l.orders {
 		if o.Open() {
 			for _, a := range l.allergiesTo(o.name) {
-				raise(a, o.record, phrase.Say("alert.allergicOrder"))
+				raise(a, o.record, phrase.Say("alert.allergicOrder"), nil)
 			}
 		}
 	}
@@ -77,7 +82,7 @@ func (l *List) raiseHazards(in *record.Inbox) {
 				// Outside systems pass for one author, and are shown no chart.
 				overlooked := a.record.ByOutsider() || !l.chart.Knowledge.WroteAfter(a.record, d.record)
 				if overlooked && (i == 0 || a.record.Written() <= d.record.Written()) {
-					raise(a, cause, phrase.Say("alert.allergicDose"))
+					raise(a, cause, phrase.Say("alert.allergicDose"), l.formerOrder(d))
 				}
 			}
 		}
@@ -93,7 +98,7 @@ func (l *List) lastOfEachCourse(doses []*dose) (last []*dose) {
 	}
 	met := map[*order]bool{}
 	for _, d := range slices.Backward(doses) {
-		var course *order
+		course := l.formerOrder(d).lastSending()
 		if l.ofItsCourse(d) {
 			course = d.order.lastSending()
 		}
@@ -102,6 +107,38 @@ func (l *List) lastOfEachCourse(doses []*dose) (last []*dose) {
 		}
 	}
 	return last
+}
+
+// formerOrder gives the order that asked for a dose, if that has since been corrected by somebody who knew of the dose, or only
+// sent again. The dose then has a hazard of its own, for which what was decided about the order still holds. It is otherwise nil.
+func (l *List) formerOrder(d *dose) *order {
+	o := d.order
+	if o == nil || o.drugKey != d.name.key || l.beyondItsOrder(d) {
+		return nil
+	}
+	knew := func(r *record.Record) bool { return l.chart.Knowledge.WroteAfter(r, d.record) }
+	if !o.record.Struck {
+		if last := o.lastSending(); last != o && (last.stop == nil || knew(last.stop)) {
+			return o
+		}
+		return nil
+	}
+	struckKnowingly := func(r *record.Record) bool { return r.Subject() == o.ID && knew(r) }
+	if (o.stop == nil || knew(o.stop)) && slices.ContainsFunc(l.chart.History.Of(record.KindCorrection), struckKnowingly) {
+		return o
+	}
+	return nil
+}
+
+// decisionOn gives the decision or the reason with which an order went on despite an allergy, even if it has been struck. It may be nil.
+func (l *List) decisionOn(o *order, a allergy) *record.Decision {
+	if decision := l.chart.History.Decision(record.AlertID(record.AlertAllergy, record.History{a.record, o.record})); decision != nil {
+		return decision
+	}
+	if answer, given := append(finding.AnswersOnceIn(o.record), o.answers()...).To(a.danger()); given {
+		return answer.Decision()
+	}
+	return nil
 }
 
 // ofItsCourse reports whether a dose is what its order asked for. One is not if the order was stopped without knowing of it.

@@ -215,34 +215,47 @@ func (l limit) check(given amount, kg float64) finding.Finding {
 }
 
 // busiestDay gives the most of a drug that is given in any 24 hours which include a new dose, as a maximum counts it.
-// An infusion is taken to run on as it is. It is the zero amount if the doses cannot be added up.
+// An infusion is taken to run on as it is. It is the zero amount if it cannot be told whether that passes the maximum.
 func (l *List) busiestDay(d *dose, daily limit, kg float64) amount {
-	flows := l.flowsTowards(daily, d.name, d, func(*dose) float64 { return kg })
-	sum, flowing := newIntake(flows), stepsOf(flows)
+	most, _ := daily.forWeight(kg)
+	known, whole := l.addUpDay(d, daily, kg, atLeast)
+	if known.exceeds(most) {
+		return known
+	}
+	if possible, _ := l.addUpDay(d, daily, kg, atMost); !whole || possible.exceeds(most) {
+		return amount{}
+	}
+	return known
+}
+
+// addUpDay is busiestDay for the doses and infusions that can be added up, and reports whether those are all.
+func (l *List) addUpDay(d *dose, daily limit, kg float64, read reading) (known amount, whole bool) {
+	flows := l.flowsTowards(daily, d.name, d, func(*dose) float64 { return kg }, read)
+	sum := newIntake(flows)
+	flowing, boluses := stepsOf(flows)
 	own := parseAmount(d.asOrdered().Dose)
 	if flowing[d.record] {
 		own = amount{unit: daily.most.unit}
-	} else if d.order.isInfusion() {
-		return amount{}
+	} else if d.order.isInfusion() && !boluses[d.record] {
+		return amount{}, false
 	}
 	unmeasured := func(o *order) bool { // it may have had no record for a day
 		last := o.doses[len(o.doses)-1]
-		return o.Open() && o.RunningSince != 0 && o.name.shares(d.name) && l.table.countsTowards(daily, last) && !flowing[last.record] && !o.isBolus(last)
+		measured := flowing[last.record] || boluses[last.record] || o.isBolus(last)
+		return o.Open() && o.RunningSince != 0 && o.name.shares(d.name) && l.table.countsTowards(daily, last) && !measured
 	}
-	if slices.ContainsFunc(l.infusions, unmeasured) {
-		return amount{}
-	}
+	whole = !slices.ContainsFunc(l.infusions, unmeasured)
 	for _, other := range slices.SortedStableFunc(slices.Values(l.dosesOf(d.name)), func(a, b *dose) int { return cmp.Compare(a.At, b.At) }) {
 		if max(d.At-other.At, other.At-d.At) >= day || flowing[other.record] || !l.table.countsTowards(daily, other) {
 			continue
 		}
-		given := other.amountOf(d.name)
-		if !given.comparableTo(own) {
-			return amount{}
+		if given := other.amountOf(d.name); given.comparableTo(own) {
+			sum.add(other.At, given.value)
+		} else {
+			whole = false
 		}
-		sum.add(other.At, given.value)
 	}
-	return amount{own.value + sum.busiest(day, d.At, d.At+day-1), own.unit} // a dose from paper may have later ones
+	return amount{own.value + sum.busiest(day, d.At, d.At+day-1), own.unit}, whole // a dose from paper may have later ones
 }
 
 // The ways of writing a maximum's "/kg" and "/day".

@@ -287,8 +287,8 @@ func (c overdoseCheck) orderedMaximums(d *dose) (limits []limit) {
 // A runningTotal is the doses of a drug that count towards a maximum, in the order of their giving, and their intake.
 type runningTotal struct {
 	*intake
-	doses   []*dose
-	flowing map[*record.Record]bool // see stepsOf
+	doses            []*dose
+	flowing, boluses map[*record.Record]bool // see stepsOf
 }
 
 // dayUpTo gives the most that counts towards a daily maximum in a short day whose last dose is this one, and the last of those
@@ -296,7 +296,7 @@ type runningTotal struct {
 func (c overdoseCheck) dayUpTo(d *dose, daily limit) (amount, []*dose) {
 	total := c.totalOf(d.name, daily)
 	last, counted := slices.BinarySearchFunc(total.doses, d, byGiving)
-	if !counted || d.order.isInfusion() && !total.flowing[d.record] && !d.order.isBolus(d) { // whose amount may only restate its bag's
+	if !counted || d.order.isInfusion() && !total.flowing[d.record] && !total.boluses[d.record] && !d.order.isBolus(d) { // whose amount may only restate its bag's
 		return amount{}, nil
 	}
 	at := total.times[last]
@@ -314,12 +314,12 @@ func (c overdoseCheck) totalOf(drug *name, daily limit) *runningTotal {
 	if total, known := c.totals[key]; known {
 		return total
 	}
-	flows := c.flowsTowards(daily, drug, nil, c.weightFor)
-	flowing := stepsOf(flows)
+	flows := c.flowsTowards(daily, drug, nil, c.weightFor, atLeast)
+	flowing, boluses := stepsOf(flows)
 	if c.partial {
 		flows = nil
 	}
-	total, counts := &runningTotal{intake: newIntake(flows), flowing: flowing}, map[nameAndRoute]bool{}
+	total, counts := &runningTotal{intake: newIntake(flows), flowing: flowing, boluses: boluses}, map[nameAndRoute]bool{}
 	for _, d := range c.dosesOf(drug) {
 		manner := nameAndRoute{d.name, d.asOrdered().Route}
 		if _, known := counts[manner]; !known {

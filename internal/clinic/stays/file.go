@@ -96,10 +96,10 @@ func (c *Chart) noteFirstFiled(periods []*Stay) {
 	}
 }
 
-// noteMovedBack finds the moves that alone say that the patient is back. What follows one goes with it, such as a request for a test.
+// noteMovedBack finds the moves that say that the patient is back, before any arrival does. What follows one goes with it, such as a request for a test.
 func (c *Chart) noteMovedBack(periods []*Stay) {
 	for _, r := range c.history.Of(record.KindMove) {
-		if at, sure := c.periodOf(r, periods); !sure && at > 0 && len(periods[at].arrivals) == 0 {
+		if at, sure := c.periodOf(r, periods); !sure && at > 0 {
 			periods[at].movedBack = slices.MinFunc(record.History{r, cmp.Or(periods[at].movedBack, r)}, record.ByTimeOfCare)
 		}
 	}
@@ -166,7 +166,7 @@ func (c *Chart) periodByTime(r *record.Record, periods []*Stay) (at int, sure bo
 	if at > 0 && !sinceFiled && !c.sinceArrival(r, period.arrivals) {
 		landmark := r.Kind == record.KindDischarge || r.Kind == record.KindRegister
 		sinceMove := period.movedBack != nil && !landmark && c.after(r, period.movedBack)
-		if !bounds && !sinceMove && (!present || isVitals(r) && len(period.arrivals) > 0) {
+		if !bounds && (!present && !sinceMove || present && isVitals(r) && len(period.arrivals) > 0) {
 			return at - 1, true
 		}
 		return at, !present

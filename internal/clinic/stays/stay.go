@@ -44,7 +44,7 @@ type Stay struct {
 	arrivals       record.History // several if more than one person admitted the patient
 	leavings       record.History // the discharges that ended it or restate that, without any death
 	firstFiled     *record.Record // the earliest care since the last discharge that staff have put in it, or nil
-	movedBack      *record.Record // the earliest move that is to be sorted, if no arrival followed the last discharge; or nil
+	movedBack      *record.Record // the earliest move that is to be sorted, or nil
 	mayBePaperwork bool
 	unfiled        record.History // the records that may belong to the stay before it or, if it has ended, to a new one
 }
