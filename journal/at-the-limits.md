@@ -40,10 +40,18 @@ The three with a bad channel or a large site ran on a shared machine, at a load 
 
 ## The main job afterwards
 
-`ridgeback-wifi` was played once on seed 73019, with most of this round's fixes, on 24 cores beside `two-days-dark`. It lost nothing, had care ready after 57 s and settled after 85, in 670 MiB.
-But in the outage's last 20 s, records were seen after 34 s at p99, where the earlier build took 3 to 6. The air was only 61% full, and hubs were holding calls back. The drill's process was also stalling for a second or two, on a machine that was nearly out of memory.
+`ridgeback-wifi` was played on seed 73019 with its whole outage, on 24 or 32 cores. No run lost a record. Each row is one run.
 
-To tell those apart, both builds then ran side by side on 12 cores each, with 150,000 events and 6 minutes of outage. Seen took 2.6 s on `9dc95739` and 3.4 on the new, and copied 1.3 and 1.9. That is one run each, and does not rule out that hubs now hold back too much after a stall.
+| Build | With no server: copied | Seen | Care ready | Settled | Server MiB |
+| --- | --- | --- | --- | --- | --- |
+| Most of the fixes at the limits | 3.1 | 34 | 57 | 85 | 670 |
+| All of them, `3b03d803` | 3.4 | 31 | 69 | 89 | 673 |
+| With the fix of [N4620](bugs/N4620-a-search-for-stamps-fills-the-air.md) | 1.4 | 3.1 | 50 | 91 | 674 |
+
+Records had been seen in 3 to 6 s before those fixes. We first blamed a machine that was nearly out of memory, and then the hubs' holding back. It was a search for stamps that never ended.
+[The manual](../docs/performance.md) has the release's own runs.
+
+A short form, with 150,000 events and 200 s of outage, is too noisy to compare builds: one build had records seen in 2.5 s, and then in 9.2. Apps are still fetching what they missed when it is measured.
 
 ## With real processes
 
