@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lifeboat/internal/harness/knownbug"
-	"lifeboat/internal/host/phonehost"
 )
 
 func TestNoOrderPassesWhenAnotherHubsPhonesAreCutOffAsTheServerIsLost(t *testing.T) {
@@ -27,24 +26,4 @@ func TestNoOrderPassesWhenAnotherHubsPhonesAreCutOffAsTheServerIsLost(t *testing
 		said = w.bea.draws("P-1", "drug_order", `{"drug":"amoxicillin","dose":"500 mg","route":"oral"}`)
 	})
 	knownbug.Expect(t, "N4630", strings.Contains(said, "may hold more"), "an order for an allergic patient draws %q", said)
-}
-
-func TestHubsThatLosePowerTogetherLeaveNobodyApart(t *testing.T) {
-	var said string
-	synctest.Test(t, func(t *testing.T) {
-		w := &darkWard{testSite: newTestSite(t, 1024)}
-		w.hub = w.startHub("desk", "office")
-		others := []*phonehost.Host{w.startHub("tent", "office"), w.startHub("store", "office"), w.startHub("gate", "office")}
-		w.amal, w.bea = w.enrolAtHub("amal", "A", 0), w.enrolAtHub("bea", "A", 0)
-		w.amal.write("P-1", "register", `"body":{"ward":"A"}`)
-		w.work(time.Minute)
-		w.stop()
-		w.work(time.Minute)
-		for _, hub := range others {
-			hub.Close()
-		}
-		w.work(5 * time.Minute)
-		said = w.bea.draws("P-1", "drug_order", `{"drug":"cefazolin","dose":"1 g","route":"IV"}`)
-	})
-	knownbug.Expect(t, "N4632", !strings.Contains(said, "may hold more"), "with every nurse's phone in touch, an order draws %q", said)
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lifeboat/internal/host/phonehost"
 	"lifeboat/internal/host/rtc/direct"
 	"lifeboat/internal/host/transport"
 	"lifeboat/internal/service/english"
@@ -76,4 +77,24 @@ func TestNoOrderOrBagPassesWhileAnotherHubsPhonesAreCutOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHubsThatLosePowerTogetherLeaveNobodyApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &darkWard{testSite: newTestSite(t, 1024)}
+		w.hub = w.startHub("desk", "office")
+		others := []*phonehost.Host{w.startHub("tent", "office"), w.startHub("store", "office"), w.startHub("gate", "office")}
+		w.amal, w.bea = w.enrolAtHub("amal", "A", 0), w.enrolAtHub("bea", "A", 0)
+		w.amal.write("P-1", "register", `"body":{"ward":"A"}`)
+		w.work(time.Minute)
+		w.stop()
+		w.work(time.Minute)
+		for _, hub := range others {
+			hub.Close()
+		}
+		w.work(5 * time.Minute)
+		if said := w.bea.draws("P-1", "drug_order", `{"drug":"cefazolin","dose":"1 g","route":"IV"}`); strings.Contains(said, "may hold more") {
+			t.Errorf("with every nurse's phone in touch, an order draws %q", said)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lifeboat/internal/format/post"
 	"lifeboat/internal/model/event"
 )
 
@@ -75,7 +76,8 @@ func (v *View) awaitsFirstWord() bool {
 }
 
 // lostWithGroup reports whether another hub has gone unheard in this outage, at about the same time as some phones in use that may
-// be with it. Those are its members, and any of this hub's that have left.
+// be with it. Those are its members, and any of this hub's that have left. Powered ones are not counted, since they may be other hubs
+// that were heard through it, and lost their power with it.
 func (v *View) lostWithGroup(other event.PhoneID) bool {
 	hub := v.heard[other]
 	if hub.at <= v.apart.servedAt || v.clock-hub.at <= apartAfter {
@@ -84,9 +86,11 @@ func (v *View) lostWithGroup(other event.PhoneID) bool {
 	group := 0
 	for phone, h := range v.heard {
 		withIt := h.through == other || h.through == phone && v.clock-h.at > leftAfter
-		if withIt && phone != other && (hub.at-h.at).Abs() <= InTouchFor && !v.cfg.Table.Row(phone).PutAway {
+		if withIt && phone != other && (hub.at-h.at).Abs() <= InTouchFor && inHand(v.cfg.Table.Row(phone)) {
 			group++
 		}
 	}
 	return group >= leastGroup
 }
+
+func inHand(row post.Row) bool { return !row.PutAway && !row.Fixed }
