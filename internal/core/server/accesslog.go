@@ -130,15 +130,22 @@ func (s *Server) PhonesAway() []string {
 // MirrorName is how the access log's answers name a spare or a mirror.
 func MirrorName(key trust.Key) string { return fmt.Sprintf("the spare or mirror %x", key[:4]) }
 
-// UnmetServers gives the site's other servers that have not connected since this one started. It leaves out standbys, which have
-// no records to be read.
+// UnmetServers gives the site's other servers that have not connected since this one started. It leaves out standbys that have
+// never led, which have no records to be read.
 func (s *Server) UnmetServers() (keys []trust.Key) {
 	for _, seen := range s.roster.Servers() {
 		met := slices.ContainsFunc(s.clients.MirrorsMet, func(h *clients.Client) bool { return *h.Mirror == seen.Key })
 		standby := slices.ContainsFunc(s.roster.Standbys(), func(b roster.Standby) bool { return b.Key == seen.Key })
-		if !met && !standby && seen.Key != s.Key() && !s.roster.ServerRevoked(seen.Key) {
+		if !met && (!standby || s.hasLed(seen.Key)) && seen.Key != s.Key() && !s.roster.ServerRevoked(seen.Key) {
 			keys = append(keys, seen.Key)
 		}
 	}
 	return keys
+}
+
+func (s *Server) hasLed(key trust.Key) bool {
+	return slices.ContainsFunc(s.roster.Vector(), func(log event.Span) bool {
+		opener, opened := s.roster.ServerOf(log.Term)
+		return opened && opener == key
+	})
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -163,6 +164,16 @@ func (s *site) loseLink(device *phone.Phone) {
 	maps.DeleteFunc(s.conns, func(_ server.Conn, other *phone.Phone) bool { return other == device })
 }
 
+// An answeringSite is a cases.Backend in which messages arrive between two looks, and no time passes for a link to be given up.
+type answeringSite struct{ site *site }
+
+func (s answeringSite) Do(_ context.Context, f func(*server.Server)) error {
+	f(s.site.server)
+	for s.site.step() {
+	}
+	return nil
+}
+
 func TestAMirrorWhoseLinkHasGoneSilentIsAwayAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := withRoles(t, []string{"a", "b", "c"})
@@ -171,12 +182,12 @@ func TestAMirrorWhoseLinkHasGoneSilentIsAwayAtOnce(t *testing.T) {
 		s.connect(mirror)
 		for range 10 {
 			s.run(7 * time.Second)
-			if away := must(audit.Ask(t.Context(), s, audit.Question{})).Away; len(away) > 0 {
+			if away := must(audit.Ask(t.Context(), answeringSite{s}, audit.Question{})).Away; len(away) > 0 {
 				t.Fatalf("with an idle mirror in reach, %q may have more", away)
 			}
 		}
 		s.loseLink(mirror)
-		if away := must(audit.Ask(t.Context(), stillSite{s}, audit.Question{})).Away; len(away) != 1 {
+		if away := must(audit.Ask(t.Context(), answeringSite{s}, audit.Question{})).Away; len(away) != 1 {
 			t.Errorf("with its link gone, %q may have more", away)
 		}
 	})

@@ -8,10 +8,8 @@ import (
 	"lifeboat/internal/core/server/reading/auditing"
 	"lifeboat/internal/format/access"
 	"lifeboat/internal/format/wire"
-	"lifeboat/internal/harness/knownbug"
 	"lifeboat/internal/model/trust"
 	"lifeboat/internal/model/unlock"
-	"lifeboat/internal/service/audit"
 	"lifeboat/internal/storage/store/memstore"
 )
 
@@ -21,6 +19,7 @@ func TestAStandbyThatHasBecomeTheSpareIsAwayAfterARestart(t *testing.T) {
 	standby := formerLeader{identity: must(trust.NewServer(s.root, "test", 0, s.random)), disk: memstore.New()}
 	s.server.MeetStandby(standby.identity.Cert, "https://192.168.1.11:7443", wire.Version, unlock.OwnKit, nil, true)
 	s.run(time.Minute)
+	s.wantAway("while it has no records", 0)
 	handOver := func(from, to formerLeader) {
 		s.cfg.Identity = to.identity
 		s.takeOverWith(to.disk)
@@ -37,7 +36,5 @@ func TestAStandbyThatHasBecomeTheSpareIsAwayAfterARestart(t *testing.T) {
 	handOver(standby, first)
 	s.restart()
 	s.connect(s.phones...)
-	s.run(30 * time.Second)
-	answer := must(audit.Ask(t.Context(), s, audit.Question{}))
-	knownbug.Expect(t, "N4631", len(answer.Away) == 1, "after a restart, %q may have more", answer.Away)
+	s.wantAway("after a restart", 1)
 }
