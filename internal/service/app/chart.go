@@ -64,6 +64,8 @@ type UnitChart struct {
 	Page
 }
 
+var onlyReferralLacks = phrase.Say("lacks.referral")
+
 func (a *App) chart(q Query) Chart {
 	a.fileIfJustStarted()
 	if a.open.patient == nil || a.open.key != q.Key {
@@ -90,7 +92,7 @@ func (a *App) trim(p clinic.Patient, q Query) Chart {
 		page.Complete = false
 	}
 	if page.Complete && received != nil && !received.Complete {
-		page.Lacks = phrase.Say("lacks.referral")
+		page.Lacks = onlyReferralLacks
 	}
 	p.Doubt(doubt)
 	if serving(a.host.Status()) { // with no server, its sentence names them already
@@ -123,7 +125,8 @@ func (a *App) noteSilences(page *Page, silences []silence.Silence, caution bool)
 		return
 	}
 	if page.Complete {
-		page.Lacks, page.Complete = someUnheard, !caution
+		ofReferral := phrase.When(page.Lacks == onlyReferralLacks, phrase.Say("lacks.referralToo"))
+		page.Lacks, page.Complete = phrase.Join(" ", ofReferral, someUnheard), !caution
 	}
 	page.Lacks, page.namesSilent = phrase.Join(" ", page.Lacks, a.nameUnheard(silences)), true
 }

@@ -8,6 +8,7 @@ import (
 	"lifeboat/internal/clinic/drugs"
 	"lifeboat/internal/core/server"
 	"lifeboat/internal/format/roster"
+	"lifeboat/internal/service/english"
 	"lifeboat/internal/service/referral"
 	"lifeboat/internal/storage/store/memstore"
 )
@@ -87,5 +88,28 @@ func TestAPhonesReferralsAllowForRecordsUnderReview(t *testing.T) {
 		if key := w.bea.takesIn(other, "P-7"); key == "P-7" {
 			t.Error("he has the wristband of a registration that awaits review")
 		}
+	})
+}
+
+func TestASilentPhoneDoesNotHideThatAReferralIsIncomplete(t *testing.T) {
+	inWard(t, func(t *testing.T, w *darkWard) {
+		sender := newOffline(t)
+		sender.write("P-7", "register", `"body":{"name":"Kofi"}`)
+		key := w.amal.takesIn(sender, "P-7")
+		radio := w.fitRadio(&w.amal)
+		w.work(10 * time.Second)
+		want := func(when string, phrases ...string) {
+			t.Helper()
+			said := english.Of(w.bea.chartOf(key).Lacks)
+			for _, part := range phrases {
+				if !strings.Contains(said, part) {
+					t.Errorf("%s, the chart says %q, and not %q", when, said, part)
+				}
+			}
+		}
+		want("with every phone in touch", "referral may be incomplete")
+		radio.setReach(false)
+		w.work(time.Minute)
+		want("with one silent", "referral may be incomplete", "amal")
 	})
 }
