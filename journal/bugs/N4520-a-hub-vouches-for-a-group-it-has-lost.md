@@ -13,7 +13,7 @@ Boards and charts then say that some phones have not been heard from, and the fo
 
 **Cost.** A byte in each batch. Those forms need a press on both sides for as long as the groups are apart, and can for a few seconds after a hub is lost. If a hub is destroyed with two phones in use, that lasts until a server is back.
 
-**Limits.** A hub that starts after the split, and reaches no other, does not know of it. An order on a phone that reaches no hub at all still has only the banner.
+**Limits.** A hub that starts after the split, and reaches no other, does not know of it. Nor does one that is parted from another no later than the server is lost (N4630). An order on a phone that reaches no hub at all still has only the banner.
 
 **Tests.** `TestNoOrderOrBagPassesWhileAnotherHubsPhonesAreCutOff`, and those of `live/apart_test.go`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The log went by the mirrors that had connected since the server started.
 
-**Fix.** It also names the roster's other servers that have not connected: those that have never led, and those that have come back as spares since they last did. A leader that was lost has a cut instead, and a standby has no records to read.
+**Fix.** It also names the roster's other servers that have not connected: those that have never led, and those that have come back as spares since they last did. A leader that was lost has a cut instead, and a standby that has never led has no records to read.
 
 **Cost.** A mirror that has been taken out of use stays away until it is revoked.
 
