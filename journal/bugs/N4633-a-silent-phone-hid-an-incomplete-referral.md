@@ -1,4 +1,4 @@
-# A silent phone hid a chart's word that its referral was incomplete
+# N4633. A silent phone hid a chart's word that its referral was incomplete
 
 **Found by** a review of the code, and then shown by a test.
 
