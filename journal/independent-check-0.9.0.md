@@ -197,7 +197,30 @@ The spare's silence, an acceptance and a mirror's reading were only read, and th
 No app's screen was watched, so nothing here shows what doubt a board has when its list lacks a ward, or that a given dose is never plainly due.
 Nor were browsers, real power cuts, or charts long enough to be abridged tried.
 
+## After the release's last fix
+
+An independent tester (a model) had half an hour with 89b5776b, at a load average of about 40 to 95. No run lost a confirmed write.
+
+| Run | Result |
+| --- | --- |
+| 71 drawn histories and 13 scripts, with kills, pauses, cuts, power cuts, raids and old disks | 83 of 84 held, in 4.7 million demands. All 69 planted faults were caught. **One stalled**, since a phone's disk stayed full: by its logs, a power cut undid the script's own freeing of room. That seed then held 5 times of 5. |
+| 364 scripts of earlier bugs, about 30 with an adapted set-up | 363 pass. **One failed**, as it does without the last fixes: it reads a browser's page before that has opened. With a wait, it passed 4 times of 4. |
+| `check local`: wards, raided and pictured | 36,077 writes, and 15.1 million demands. None failed. |
+| `check local -earlier` from 0.8.0: every act of the main site, in two runs | 167,418 writes, and 288 million demands. **One claim failed**, which is [N4601](bugs/N4601-no-early-board-once-the-essentials-are-back.md). |
+| The main site in one run | **Stopped for lack of time**, in the act that changes roles, so it has no final history. Nothing else had failed. That act passed twice alone. |
+| Two upgrades from 0.8.0 in an outage, on fresh seeds | Both held. The script's check of CSV exports was left out. |
+| The README's walk | It works as written. |
+| The scripts that found N4631, N4632, N4640 to N4644 and N4650 | None shows its bug. |
+| Six new cases beside those fixes | Four are right. **Two are not**, twice each. They are below, and have no test. |
+
+- **N4660.** A syringe of 50 mg has run out, and the next, of 20 mg, is recorded with no rate. It is taken for a bolus, so its check gives a false danger of overdose. That came with the fix of [N4643](bugs/N4643-a-bolus-was-taken-for-a-bag.md), and is close to its stated cost.
+- **N4661.** Boluses that the API records under an infusion in ml/h raise no hazard on the chart, at 70 mg of 60. The next form does stop. The hazard was missing before the last fixes too.
+
+The histories' judge reads only what clients were told. It excuses much while an answer has exceptions, but demands every safe write at the end. It judges no times, and few clinical rules.
+
 ## Not checked
+
+This list is of the passes before the last fix.
 
 - Promise 13 at its stated load, and any figure for speed. No record here had a radio, or more than 36 phones.
 - Power cuts, wrong clocks, full phones, and anything that takes a day.
