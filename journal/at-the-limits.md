@@ -6,6 +6,8 @@ Thirteen scenarios of `bench/scenarios` had never been played to a verdict at fu
 
 Each needs 8 to 32 cores to itself for 10 to 40 minutes, so one shared machine of 32 cores cannot answer in a day's work. The seven scenarios with few writes or a long history get a machine of 8 cores each. Those with 60 writes a second starve on 8, and take turns on one machine of 32.
 
+Later, one machine of 32 cores was borrowed for two more. Does `two-days-dark` finish when it has its memory? And what makes records late at the end of Ridgeback's outage, which only the full size shows?
+
 ## The verdicts
 
 All are on seed 51877, and each is one run. No run doubled, reordered or altered a record, or made a false claim. Times are in seconds from the replacement's start. The first build is `9dc95739`, before this round's fixes at the limits.
@@ -31,12 +33,13 @@ The three with a bad channel or a large site ran on a shared machine, at a load 
 | `jam` | 0 | 8.7; not run | 15; not run |
 | `outage-500` | 0 | 38; 4.7 | 115; 48 |
 
-**Two have no verdict.** In both, the drill's own process holds every phone, and ran out of memory.
+Three were played again later. **None of those runs gives a full verdict on the release.**
 
 | Scenario | How far it got |
 | --- | --- |
-| `two-days-dark` | 44 of its 48 hours, in 74 minutes on 8 cores. The phones carried 17 million copies, and were still copying every write after 18 of them were destroyed. It had 34 GB when a second drill on the same machine had it killed. That was our mistake: alone, it might have finished. |
-| `outage-2000` | Its outage began, on 32 cores and 62 GB. The 2,000 apps took 54 GB, and the process then stood still for 20 to 70 s at a time, so we stopped it. |
+| `six-weeks-grown`, on `045662d9` and 24 cores | It was whole with nothing listed as missing, had care ready after 102 s, and settled after 392, in **684 MiB**. Its history was not judged, since we asked for a copy of the export, which filled the disk. |
+| `two-days-dark`, on `2be14f5b` and 8 cores, then 32 | Its phones kept copying through all 48 hours. The replacement was caught up after 565 s, in **1,589 MiB**, and was still busy when we stopped it: [N4670](bugs/N4670-two-days-dark-overwhelms-the-replacement.md). An earlier run was killed at hour 44, as we had started another drill beside it. |
+| `outage-2000`, on 32 cores and 128 GB | `9dc95739` and `045662d9` took turns, three times each, and had 535 s. One run of the older build reached a verdict: all 45,649 records came back, and it settled after 36 s in 417 MiB. The other five ran out of time. The 2,000 apps need about 54 GB and more than 32 cores, and stood still for minutes, so no time from these runs means anything. |
 
 ## The main job afterwards
 
@@ -74,7 +77,7 @@ The server that once failed every request for 35 s after a pause was not seen ag
 | In `raid`, a third of the old records waited 62 s behind pictures | Fixed: [N2100](bugs/N2100-text-waits-behind-pictures.md). All text was back after 30 s, and not 105. |
 | Every phone was asked for its snapshot while pictures were missing: 126 MB | Fixed: [N4356](bugs/N4356-missing-pictures-fetch-every-snapshot.md) |
 | Pictures take seven times their airtime to come back | Open, as the rest of N2100 |
-| Six weeks pass 1 GiB, and the verdict did not say so | The verdict is fixed: [N4358](bugs/N4358-verdict-omits-memory.md). [The memory of archives and snapshots](counting-memory.md) was then cut, which took Ridgeback from 806 MiB to 650. Six weeks were not played again. |
+| Six weeks pass 1 GiB, and the verdict did not say so | The verdict is fixed: [N4358](bugs/N4358-verdict-omits-memory.md). [The memory of archives and snapshots](counting-memory.md) was then cut, which took Ridgeback from 806 MiB to 650, and six weeks to 684. |
 | Care is seen and saved late on a full channel | Open, as P13 |
 
 ## Runs that say nothing of the product
@@ -87,7 +90,3 @@ The server that once failed every request for 35 s after a pause was not seen ag
 
 - That old text waited because each picture had its page decoded again. The ledger's queue was empty all that time. A line of the planner's state each 2 s showed the cause in one run, after two readings of the code had missed it.
 - That stopping the snapshots would speed the pictures. The air went to syncs and new shares instead, and fewer pictures had come after 320 s: 266, against 438.
-
-## The questions that were left
-
-Does `two-days-dark` finish when it has its memory? And what makes records late at the end of Ridgeback's outage, which only the full size shows? Each needs cores that nothing else is using, and one machine of 32 holds both.

@@ -211,7 +211,7 @@ An independent tester (a model) had half an hour with 89b5776b, at a load averag
 | Two upgrades from 0.8.0 in an outage, on fresh seeds | Both held. The script's check of CSV exports was left out. |
 | The README's walk | It works as written. |
 | The scripts that found N4631, N4632, N4640 to N4644 and N4650 | None shows its bug. |
-| Six new cases beside those fixes | Four are right. **Two are not**, twice each. They are below, and have no test. |
+| Six new cases beside those fixes | Four are right. **Two are not**, twice each. They are below, and are open. |
 
 - **N4660.** A syringe of 50 mg has run out, and the next, of 20 mg, is recorded with no rate. It is taken for a bolus, so its check gives a false danger of overdose. That came with the fix of [N4643](bugs/N4643-a-bolus-was-taken-for-a-bag.md), and is close to its stated cost.
 - **N4661.** Boluses that the API records under an infusion in ml/h raise no hazard on the chart, at 70 mg of 60. The next form does stop. The hazard was missing before the last fixes too.
