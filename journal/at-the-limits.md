@@ -50,9 +50,28 @@ Three were played again later. **None of those runs gives a full verdict on the 
 | Most of the fixes at the limits | 3.1 | 34 | 57 | 85 | 670 |
 | All of them, `3b03d803` | 3.4 | 31 | 69 | 89 | 673 |
 | With the fix of [N4620](bugs/N4620-a-search-for-stamps-fills-the-air.md) | 1.4 | 3.1 | 50 | 91 | 674 |
+| The release, `89b5776b` | 1.9 | 7.2 | 70 | 101 | 671 |
 
 Records had been seen in 3 to 6 s before those fixes. We first blamed a machine that was nearly out of memory, and then the hubs' holding back. It was a search for stamps that never ended.
-[The manual](../docs/performance.md) has the release's own runs.
+The release's 7.2 s has no such search in it. It may be chance, or the cost of the last fixes: one run cannot tell. This seed is no longer untouched, since N4620 was found on it.
+
+Before any of those fixes, `7671136e` had these three runs, on 16 cores each.
+
+| `ridgeback-wifi` | Runs | Target | Verdict |
+| --- | --- | --- | --- |
+| Screens are right for 10 s, if they may be 8 s behind | 50, 61, 208 | | |
+| They stay right, within 3 s: `care_ready_s` | never, 119, never | 10 | **Missed** |
+| The server's board | 173, 135, 204 | 20 | **Missed** |
+| The backlog is safe | 51, 58, 127 | | |
+| Settled | 88, 100, 227 | 23 | **Missed** |
+| The outage's writes are in every ward | never, never, never | 90 | **Missed** |
+| A colleague's record is seen, p99 | 11, 32, 59 | 3 | **Missed** |
+| A write is copied or safe, p99 | 5.9, 6.3, 6.8 | 2 | **Missed** |
+| The server's memory, MiB | 944, 846, 1,001 | 1,024 | Met |
+| Before the server dies: seen, p99 | 1.8, 2.1, 1.7 | 3 | Met |
+| In the outage: seen, p99 | 2.7, 3.5, 6.0 | 2 | **Missed** |
+| In the outage: copied, p99 | 1.8, 1.7, 1.8 | 2 | Met |
+| In the outage: the air in use | 0.87, 0.90, 0.85 | | |
 
 A short form, with 150,000 events and 200 s of outage, is too noisy to compare builds: one build had records seen in 2.5 s, and then in 9.2. Apps are still fetching what they missed when it is measured.
 
